@@ -13,5 +13,10 @@ Found by the review of the known issues and by the tester of edits. Each test be
 
 The reports' other cases were fixed earlier: a session remainder of `reconcile`, reordered tables in `diff --store`, and the creation of a marker topic.
 
-**Open.** A skip, rename or expiry under an earlier release keeps its effect, because that release stored neither the earlier skips, nor why it marked a sink as changed, nor
-anything of an expired entry. The case `is_earlier_release` of the last test shows it, and is expected to fail.
+**Earlier releases.** Up to 0.2.0, nothing stored the earlier skips, why a sink was marked as changed, or anything of an expired entry. No fix can exist, so the tools say so.
+
+| Case | Evidence | Result | Test |
+|---|---|---|---|
+| A skip | Several pipelines read a table with skips, and an ordered one has rows but no `min_row_watermark`. A row with a NULL watermark leaves the same trace. | A difference is `cannot decide`. Equal rows are still `verified`. | `ConsumedSkipsTest`, for the evidence only |
+| An expiry, or a savepoint | The manifest counts more late rows than the trail has drops. Expired positions have no drops, so the test ends with the first of them. | `audit` prints `cannot decide`. | The case `is_earlier_release` of the last test above |
+| A rename | | It was already `incomplete`. | |

@@ -21,7 +21,11 @@ out: the broker or a NULL column can replace it with the time of publishing.
   in the other, and both leave the same topic, store and sink. Only the live job sees the difference, so only its own tests can check the decision.
 - Flink records no schedule. A value that a legal schedule gives is a legal result of Flink, whatever produced it. Lockstep's side must equal the canonical order in any case.
 
-`test_verify_detects_a_row_that_is_lost_to_an_idle_override` shows the first, and is expected to fail.
+So `verify` counts the late records that met a watermark above the one that their partition's records allow, which only an override can cause. That is an upper bound:
+a record may be late by its own partition too. A second replay without overrides was rejected. It doubles the time, and its watermark stops for good at the first idle partition.
+
+The verdict stays `verified`, because the contract covers the input with its overrides, and every live job with an idle timeout would otherwise stay `incomplete` for good.
+`--strict` leaves such a sink undecided. `test_verify_counts_the_late_records_that_depend_on_an_idle_override` covers both orders.
 
 **Rows of `reconcile`.** `verify` omitted a published row by its value alone. It now takes the key and headers from the staged messages in the earlier entries of the reconciliation log
 (`test_verify_compares_the_key_of_a_published_row` in `tests/integration/cutover/test_handover_verdicts.py`, which fails with 6cdd2df).

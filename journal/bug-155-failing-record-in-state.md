@@ -27,8 +27,7 @@ Skips apply only at the source, and a row in an operator's state has no offset, 
 
 A repair by `TRY_CAST` or `NULLIF(x, 0)` is accepted and keeps the state. The spec stores an outline of each query, by which it recognizes one
 without the earlier SQL. The first version accepted any expression between operators, and mixed two versions in open windows
-([bug 233](bug-233-healthy-query-counts-as-repaired.md)). The bug is still open for other failing functions, which
-`test_a_function_that_fails_on_a_row_in_state_is_repaired` shows.
+([bug 233](bug-233-healthy-query-counts-as-repaired.md)).
 
 A skip was rejected: each stored row would need its partition and offset, and a deduplication has already dropped the rows that would take
 the skipped one's place, so no skip could give the rows of a replay. A job that failed on an earlier release has no outline; it gets one
@@ -37,9 +36,25 @@ when it is resumed unchanged.
 A guard such as `CASE WHEN price <> 0 THEN f(price) END` cannot count as a repair, since it may change rows that did not fail and that open windows already have. Such
 an edit of a failed job was refused, and now replaces the query (`kept_history.cpp`). The new query takes the start checkpoint of the old one, so its deduplication or join has the saved state,
 and only native window aggregates start empty. Their open windows are a gap. `test_the_replacement_of_a_failed_aggregate_keeps_the_operator_below_it` fails at 6cdd2df.
-Those windows, and a failing function in a join's condition or below any other operator, remain open.
+Those windows, and a failing function in a join's condition or below any other operator, remained open in release 0.3.0.
 
 ## Test
 
 `test_an_expression_that_fails_on_a_row_in_state_is_repaired` in `tests/integration/job_changes/test_adopted_state.py` has a deduplication, a join and
 a join's condition, and fails without the fix. It replaces the test that demanded a skip, and expects the same totals.
+
+## Skipping the row
+
+Two kinds of accepted edits had each left a remainder, so the third fix is no edit. With `lockstep.skip.failing-results`, a row is dropped at the
+logical Calc or join condition at which it fails. No earlier row can have failed there, so the policy holds for the whole history, and changes no fingerprint.
+
+| Question | Options | Choice |
+|---|---|---|
+| Scope | One query; the job | The job. Queries share operators, and a policy for one would be part of the state's identity. |
+| Where to catch | Around whole operators; at each logical Calc above state | The latter. Such a Calc is now one transform over its logical input if it can fail, so no other query loses the row. |
+| How to report | Through `OperatorOutput` and its wrappers, and a new channel for `Transform`; a thread-local scope | `FailingResultScope`, like `AllocationLimit`. A transform's call that is repeated with fewer rows discards its scope, so nothing is listed twice. |
+| `verify` after the setting is removed | Require it to stay; always skip | Always skip. A job that wrongly emitted a row for it still differs. |
+
+The entry has the row's values and no offset: storing one with each row would cost 16 bytes in every deduplication and join. `CalcNode::checks` and errors inside aggregate functions are not skipped.
+
+`test_a_row_in_state_that_fails_a_function_is_skipped` replaces the expected failure, which demanded that a guard count as a repair. Half of the native fuzzer's jobs have the setting.

@@ -15,6 +15,10 @@ was first claimed without a tag, `verify` compares the two sinks as one, under t
 
 **Cost.** One more listing of the outer sink. `--sink` with only the inner sink verifies the outer one too.
 
-**Open.** A partitioned sink cannot be compared by window or key. So with a range, a sample or `lockstep.window-end.*`, the inner sink alone still counts the outer one's untagged files in its directory.
+**Undecidable.** A partitioned sink cannot be compared by window or key. So with a range, a sample or `lockstep.window-end.*`, the inner sink alone still counts the outer one's untagged files in its directory.
+Unexpected rows then give `cannot decide`. A refusal in advance was rejected, since equal rows and missing rows are still valid results.
 
 **Test.** `tests/integration/verification/test_nested_sink_verification.py` fails with 6cdd2df.
+
+**Open.** With several S3 servers, a file's server depends on its path below the sink that wrote it, so two servers can have different files with one name, and each sink reads its own twice. A fix needs a read
+by server. `test_verify_reads_untagged_files_of_nested_sinks_on_several_servers` is expected to fail.

@@ -18,6 +18,7 @@ had 60 raised clocks, and the check reported 52. All 52 had one shape. The recor
 | Accept a raise near an entry of `faults.jsonl`. | Rejected. It covers the partitions of the other brokers too. |
 | Record the samples of the high watermark that no leader answered. Accept a raise only if the pause and such an outage of that partition both began within 500 ms of the append, and bound the step by the end of each. | Chosen. |
 
+On a second record of the same kind, the old check had 38 reports for 67 raised clocks, and the new one none. The recorder saw an outage in 43 of the 64 partitions.
 The check cannot tell whether a node could have fetched the record within those 500 ms.
 
 ## Idleness before the first record

@@ -94,11 +94,8 @@ def test_a_time_zone_with_the_same_offset_keeps_an_upgraded_query_without_a_wate
     assert "'totals' is edited" in preview_edit(tmp_path, set_time_zone("Europe/London", sql))
 
 
-@pytest.mark.parametrize("published_id", [None, 1, -1])
-@pytest.mark.parametrize(("job_name", "outer_server_index"), [("colliding-sinks", 1), ("nested-sinks", 0)])
-def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(
-    job_name, outer_server_index, published_id, require_micromamba, tmp_path
-):
+@contextlib.contextmanager
+def upgrade_nested_sinks_on_two_servers(tmp_path, job_name, outer_server_index, published_id):
     """The first server gets the recorded objects. The inner sink's file, with the id -1, belongs on the second one, and
     the recorded job id decides about the outer sink's. Release 0.2.0 has written the file with `published_id`."""
     extract_archive(tmp_path, "0.2.0", job_name)
@@ -119,8 +116,24 @@ def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_re
         endpoints = ",".join(server.get_environment()["AWS_ENDPOINT_URL_S3"] for server in servers)
         environment = servers[0].get_environment() | {"AWS_ENDPOINT_URL_S3": endpoints}
         assert run_for_status(tmp_path, "run", "job.sql", environment=environment) == 0
+        yield servers, environment
+
+
+@pytest.mark.parametrize("published_id", [None, 1, -1])
+@pytest.mark.parametrize(("job_name", "outer_server_index"), [("colliding-sinks", 1), ("nested-sinks", 0)])
+def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(
+    job_name, outer_server_index, published_id, require_micromamba, tmp_path
+):
+    with upgrade_nested_sinks_on_two_servers(tmp_path, job_name, outer_server_index, published_id) as (servers, _):
+        inner_path = f"{SINK_PREFIX}/dt=monday"
         rows = [download_object(server, key) for server in servers for key in list_keys(server, f"{inner_path}/part-")]
     assert sorted(json.loads(row)["id"] for row in rows) == [-1, 1]
+
+
+@mark_known_bug(268)
+def test_verify_reads_untagged_files_of_nested_sinks_on_several_servers(require_micromamba, tmp_path):
+    with upgrade_nested_sinks_on_two_servers(tmp_path, "nested-sinks", 0, None) as (_, environment):
+        assert run_for_status(tmp_path, "verify", "job.sql", environment=environment) == 0
 
 
 @mark_known_bug(279)

@@ -13,7 +13,7 @@ JOINED_ROWS = (
 @pytest.mark.parametrize("operators", ["native", "reference"])
 @pytest.mark.parametrize("has_union", [False, True])
 def test_late_join_result_is_listed_with_its_values(operators, has_union, tmp_path):
-    """The record at offset 2 is late for both sides of the join. It finds its partner, but the pair's window has closed."""
+    """The record at offset 2 is late for both join inputs. It finds its partner, but the pair's window has closed."""
     write_partitions(tmp_path / "input", [[format_event(106, 7), format_event(115), format_event(97, 7)]])
     rows = JOINED_ROWS + (" UNION ALL SELECT k, score, t FROM events" if has_union else "")
     write_event_job(tmp_path, query=f"WITH pairs AS ({rows}) " + format_count_query().replace("events", "pairs"))
