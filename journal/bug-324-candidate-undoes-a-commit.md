@@ -35,3 +35,5 @@ Spreading the list over several groups by a hash was rejected, since it only mak
 **Still open.** A backfill has no such entry, and the owner's next commit removes a trial's. `test_a_recurring_job_reads_the_added_table_of_a_backfill_without_access_to_the_candidate_groups`
 is expected to fail. The trial can also undo a commit: if it may write only its owner's offset, it either writes that unconditionally or leaves no trace, which was bug 347.
 Refusing such a job would also refuse the ordinary successor of a user whose ACLs date from release 0.2.0.
+
+**Closed** by [handing jobs over through the store](handover-through-the-store.md), which removed the mechanism above.

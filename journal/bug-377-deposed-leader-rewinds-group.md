@@ -20,3 +20,5 @@ Never lowering the job's own offset was rejected: the paused node has read the g
 for a member of the group or a transactional producer. Joining would block Flink's commits, and a transactional id needs a permission that a source lacks. The case with a delayed request is expected to fail.
 
 **Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/consumer_groups/test_last_offset_commit.py`. In the fixed case, its proxy only selects the time of the signal.
+
+**Closed** by [handing jobs over through the store](handover-through-the-store.md), which removed the mechanism above.

@@ -14,3 +14,5 @@ A timeout was rejected, since it would reopen bug 378. A stop that times out wit
 
 **Tests.** `test_a_bounded_job_ends_if_the_broker_cannot_create_the_offsets_topic` and `test_a_stop_that_times_out_names_the_pending_commit` in `tests/integration/consumer_groups/test_last_offset_commit.py`.
 The open case with ACLs is in `tests/integration/consumer_groups/test_refused_offset_commit.py`.
+
+**Closed** by [handing jobs over through the store](handover-through-the-store.md), which removed the mechanism above.

@@ -9,3 +9,5 @@ showed a warning; only the node's log did. A successor that named the job as its
 so the successor takes them for the job's last ones.
 
 **Test.** `tests/integration/consumer_groups/test_refused_offset_commit.py`.
+
+**Closed** by [handing jobs over through the store](handover-through-the-store.md), which removed the mechanism above.

@@ -21,6 +21,8 @@ Both cases lost or repeated records, and [bug 36](bug-036-shared-consumer-group.
 
 ## The invariants of ownership
 
+[The handover through the store](handover-through-the-store.md) has since removed ownership.
+
 Four fixes in a row had each broken another sequence of jobs, so the fixes of bugs 368, 369, 324 and 36 began with these rules.
 
 1. A job that names job P starts at P's last commit in every partition that P has read, or is refused.

@@ -68,8 +68,14 @@ bool IsJobActive(const proto::JobRecord& record) {
 bool IsJobDrained(const proto::JobRecord& record) { return record.is_drained() || record.shard_count() == 0; }
 
 std::string GetJobError(const proto::JobRecord& record) {
-  if (record.state() != proto::JobRecord::STOPPED || IsJobDrained(record)) return record.error();
-  if (record.error().starts_with(kUncommittedOffsetsError)) return record.error();
+  if (record.state() != proto::JobRecord::STOPPED) return record.error();
+  if (IsJobDrained(record)) {
+    if (record.offset_commit_error().empty()) return record.error();
+    return "the job has stopped before its last offset commit succeeded. Its output is complete, and a resume or a "
+           "successor is exact, but its consumer group lacks its positions. Before another consumer starts there, "
+           "remove the cause, resume the job and stop it again: " +
+           record.offset_commit_error();
+  }
   return "the job has stopped before it emitted its due windows and published its output; nothing is lost, so resume "
          "it unchanged and stop it again" +
          (record.error().empty() ? "" : ". Its last attempt failed: " + record.error());

@@ -35,10 +35,7 @@ bool IsJobActive(const proto::JobRecord& record);
 // Whether no window is due and no output is unpublished, because the last attempt has drained or none has started.
 bool IsJobDrained(const proto::JobRecord& record);
 
-// Begins JobRecord.error if a stop has timed out with only its offset commit pending.
-inline constexpr const char* kUncommittedOffsetsError = "the job has stopped before its last offset commit succeeded";
-
-// Returns why the job has failed or has stopped without draining, or else an empty string.
+// Returns why the job has failed, or has stopped without draining or its last offset commit, or else an empty string.
 std::string GetJobError(const proto::JobRecord& record);
 
 }  // namespace lockstep

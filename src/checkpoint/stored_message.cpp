@@ -27,12 +27,14 @@ std::string EncodeStoredMessage(const google::protobuf::MessageLite& message) {
   return bytes;
 }
 
+uint32_t GetFormatVersion(std::string_view bytes) { return LoadUnaligned<uint32_t>(bytes.data() + kChecksumEnd); }
+
 void DecodeStoredMessage(const std::string& key, std::string_view bytes, google::protobuf::MessageLite& message) {
   if (bytes.size() < kHeaderSize || !bytes.starts_with(kMagic) ||
       LoadUnaligned<uint64_t>(bytes.data() + kMagic.size()) != ComputeChecksum(bytes.substr(kChecksumEnd))) {
     throw JobError("store object '{}' is corrupt: its {} bytes do not match their checksum", key, bytes.size());
   }
-  const auto version = LoadUnaligned<uint32_t>(bytes.data() + kChecksumEnd);
+  const uint32_t version = GetFormatVersion(bytes);
   if (version > kStoreFormatVersion) {
     throw JobError("store object '{}' has format version {}; this release reads up to version {}", key, version,
                    kStoreFormatVersion);

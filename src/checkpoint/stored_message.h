@@ -21,6 +21,9 @@ uint64_t ComputeChecksum(std::string_view bytes);
 // Prefixes the serialized `message` with a magic number, the format version and a checksum.
 std::string EncodeStoredMessage(const google::protobuf::MessageLite& message);
 
+// `bytes` must be an intact stored message.
+uint32_t GetFormatVersion(std::string_view bytes);
+
 // Throws JobError, naming `key`, if `bytes` are corrupt or have a later format version.
 void DecodeStoredMessage(const std::string& key, std::string_view bytes, google::protobuf::MessageLite& message);
 

@@ -65,7 +65,10 @@ Json WaitForEnd(const ApiClientOptions& options, const std::string& job_path, Js
 }
 
 void ReportEnd(const Json& job) {
-  if (job["state"] == "failed" || !job.value("is_drained", true)) throw JobError("{}", job["error"].get<std::string>());
+  const bool lacks_offset_commit = job["state"] == "stopped" && !job.value("offset_commit_error", Json()).is_null();
+  if (job["state"] == "failed" || !job.value("is_drained", true) || lacks_offset_commit) {
+    throw JobError("{}", job["error"].get<std::string>());
+  }
   fmt::print("Job '{}' has {}.\n", job["name"].get<std::string>(), job["state"].get<std::string>());
 }
 

@@ -34,6 +34,14 @@ void JobArguments::AddTo(CLI::App& command) {
       .add_option("--from-savepoint", savepoint_location,
                   "Start from this savepoint if the job has saved no checkpoint in the store")
       ->type_name("LOCATION");
+  auto* predecessor = command.add_option("--predecessor", predecessor_store,
+                                         "Continue the stopped or finished job in this store, and retire it");
+  // An unset shell variable must not turn a successor into a new job.
+  predecessor->type_name("STORE")->check([](const std::string& value) { return value.empty() ? "it is empty" : ""; });
+  command.add_option("--predecessor-name", predecessor_name, "The predecessor's name, if its store has several jobs")
+      ->type_name("NAME")
+      ->needs(predecessor);
+  command.add_flag("--trial", is_trial, "Retire no predecessor, and commit no offsets to consumer groups");
   command.add_option("--batch-size", batch_size, "The average rows of a table per node and epoch")
       ->check(CLI::Range(1, INT32_MAX).description(""));
 }
@@ -50,6 +58,11 @@ proto::JobSpec JobArguments::CreateSpec() const {
   spec.set_allows_changes(allows_changes);
   const std::filesystem::path directory = ParseDirectoryLocation(savepoint_location).value_or("");
   spec.set_savepoint_location(directory.empty() ? savepoint_location : std::filesystem::absolute(directory).string());
+  spec.set_role(is_trial ? proto::TRIAL : proto::PRODUCTION);
+  if (!predecessor_store.empty()) {
+    spec.mutable_predecessor()->set_store_location(predecessor_store);
+    spec.mutable_predecessor()->set_name(predecessor_name);
+  }
   spec.set_reference_fraction(operators == "reference" ? 1 : 0);
   return spec;
 }

@@ -22,6 +22,9 @@ struct JobArguments {
   bool allows_changes = false;
   bool is_dry_run = false;
   std::string savepoint_location;
+  std::string predecessor_store;
+  std::string predecessor_name;
+  bool is_trial = false;
 
   void AddTo(CLI::App& command);
 

@@ -164,6 +164,7 @@ void RunJob(const RunArguments& arguments) {
   proto::JobSpec spec = arguments.job.CreateSpec();
   spec.set_name(kRunJobName);
   spec.set_working_directory(std::filesystem::current_path());
+  spec.set_store_location(arguments.node.store);
   spec.set_relative_store_path(GetRelativeStorePath(arguments.node.store));
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);

@@ -28,6 +28,21 @@ std::string FormatTime(const Json& value) { return value.is_null() ? "-" : Forma
 
 std::string FormatRecordCount(const Json& value) { return value.is_null() ? "?" : value.dump(); }
 
+std::string FormatHandoverText(const Json& job) {
+  std::string text = job.value("role", "") == "trial" ? "  role: trial\n" : "";
+  for (const auto& [key, label] : {std::pair("predecessor", "predecessor"), std::pair("successor", "retired by")}) {
+    if (const Json other = job.value(key, Json()); !other.is_null()) {
+      text +=
+          fmt::format("  {}: job '{}' of store '{}'\n", label, FormatText(other["name"]), FormatText(other["store"]));
+    }
+  }
+  for (const Json& entry : job.value("next_offsets", Json::array())) {
+    text += fmt::format("  next offsets: table '{}', topic '{}': {}\n", FormatText(entry["table"]),
+                        FormatText(entry["topic"]), FormatText(entry["specific_offsets"]));
+  }
+  return text;
+}
+
 std::string FormatAttemptText(const Json& attempt) {
   std::string text =
       fmt::format("  now: {:.0f} events/s; unread {} records, {}; {} open groups in {}; {} unpublished\n",
@@ -73,6 +88,7 @@ std::string FormatJobText(const Json& job) {
   for (const Json& warning : job.value("warnings", Json::array())) {
     text += fmt::format("  warning: table '{}': {}\n", FormatText(warning["table"]), FormatText(warning["message"]));
   }
+  text += FormatHandoverText(job);
   if (!job.contains("queries")) return text;
   text += fmt::format(
       "  at checkpoint {}: {} input events, {} output rows, {} late rows, {} malformed records, {} recoveries\n",

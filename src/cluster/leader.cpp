@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
+#include "cluster/handover/retirement.h"
 #include "cluster/transport/view_channel.h"
 
 namespace lockstep {
@@ -283,15 +284,29 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_ac
     return on_failure(DescribeFailure(
         std::make_exception_ptr(PlanError("job '{}' is running; stop it first, or choose another name", name))));
   }
-  const proto::JobRecord record = FindOrCreateRecord(log_.entry(), name, context_.random);
+  // The append finds a retirement that a successor has written since the last one.
+  log_.Persist(scope_.Guard([=, this] { RunAdmission(spec, on_accepted, on_failure); }));
+}
+
+void Leader::RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on_accepted,
+                          const FailureHandler& on_failure) {
+  const proto::JobRecord record = FindOrCreateRecord(log_.entry(), spec.name(), context_.random);
+  const FailureHandler fail_admission = [this, name = spec.name(), on_failure](const proto::Failure& failure) {
+    admitting_names_.erase(name);
+    reservations_->ReleaseJobIds(name);
+    on_failure(failure);
+  };
   scope_.RunBlocking(
       [store = context_.store, plan_provider = context_.plan_provider, record, spec, reservations = reservations_,
        key = log_.IssueManifestKey(record.job_id())] {
         return AdmitJob(*store, record, spec, *plan_provider(spec), key, *reservations);
       },
-      [this, on_accepted](const Admission& admission) {
+      [this, on_accepted, fail_admission, was_retired = record.has_successor()](const Admission& admission) {
         const proto::JobRecord& admitted = admission.record;
         proto::JobRecord* current = FindJob(log_.entry(), admitted.name());
+        if (current != nullptr && current->has_successor() && !was_retired) {
+          return fail_admission(DescribeFailure(std::make_exception_ptr(MakeRetiredJobError(*current))));
+        }
         *(current != nullptr ? current : log_.entry().add_jobs()) = admitted;
         // A sink is claimed under the job's id, so the id must be durable first.
         log_.Persist(scope_.Guard([this, admission, on_accepted] {
@@ -299,11 +314,7 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_ac
           on_accepted(admission);
         }));
       },
-      [this, name, on_failure](const proto::Failure& failure) {
-        admitting_names_.erase(name);
-        reservations_->ReleaseJobIds(name);
-        on_failure(failure);
-      });
+      fail_admission);
 }
 
 void Leader::StartSubmittedJob(const proto::JobRecord& record) {

@@ -74,6 +74,7 @@ class Leader {
   void UpdateMonitoring();
   void LoadFinishedJobs();
   void AddCoordinator(const std::string& name);
+  void RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
   void StartSubmittedJob(const proto::JobRecord& record);
   void AddJoinContacts();
   bool HasExcludedParent(uint64_t node_id) const;  // In the control tree of `view_`.

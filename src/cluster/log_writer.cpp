@@ -5,6 +5,7 @@
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/store_layout.h"
 #include "cluster/backoff.h"
+#include "cluster/handover/retirement.h"
 
 namespace lockstep {
 namespace {
@@ -48,6 +49,13 @@ void LogWriter::StartAppend() {
   is_appending_ = true;
   tick_count_ = 0;
   current_callbacks_ = std::exchange(next_callbacks_, {});
+  AppendNextEntry();
+}
+
+void LogWriter::AppendNextEntry() {
+  for (const proto::JobRecord& job : entry_.jobs()) {
+    LOCKSTEP_CHECK(!job.has_successor() || !IsJobActive(job), "the retired job '{}' is active", job.name());
+  }
   proto::LogEntry entry = entry_;
   entry.set_sequence(entry_.sequence() + 1);
   Append(entry, 0);
@@ -55,8 +63,12 @@ void LogWriter::StartAppend() {
 
 void LogWriter::Append(const proto::LogEntry& entry, int failure_count) {
   scope_.RunBlocking(
-      [store = context_.store, entry] { return AppendEntry(*store, entry); },
-      [this, sequence = entry.sequence()](bool is_appended) { is_appended ? FinishAppend(sequence) : on_fenced_(); },
+      [store = context_.store, entry] {
+        return AppendEntry(*store, entry) ? std::nullopt : std::optional(ReadLatestEntry(*store));
+      },
+      [this, sequence = entry.sequence()](const std::optional<proto::LogEntry>& competing_entry) {
+        competing_entry ? HandleCompetingEntry(*competing_entry) : FinishAppend(sequence);
+      },
       [this, entry, failure_count](const proto::Failure& failure) {
         if (!IsTransient(failure)) return on_failure_(failure);
         if (failure.kind() == proto::Failure::STORE_UNAVAILABLE) has_lost_store_ = true;
@@ -64,6 +76,13 @@ void LogWriter::Append(const proto::LogEntry& entry, int failure_count) {
         spdlog::warn("writing log entry {} failed and will be retried: {}", entry.sequence(), failure.message());
         scope_.PostDelayed(ComputeBackoff(failure_count + 1), [=, this] { Append(entry, failure_count + 1); });
       });
+}
+
+// A retirement does not end the term, which would restart the cluster's other jobs.
+void LogWriter::HandleCompetingEntry(const proto::LogEntry& latest_entry) {
+  if (!MergeRetirements(latest_entry, entry_)) return on_fenced_();
+  entry_.set_sequence(latest_entry.sequence());
+  AppendNextEntry();
 }
 
 void LogWriter::FinishAppend(uint64_t sequence) {

@@ -42,6 +42,8 @@ class LogWriter {
            (kLeaseTimeoutTicks - kLeaseRenewalTicks) * kTickInterval;
   }
   void StartAppend();
+  void AppendNextEntry();
+  void HandleCompetingEntry(const proto::LogEntry& latest_entry);
   void Append(const proto::LogEntry& entry, int failure_count);
   void FinishAppend(uint64_t sequence);
 

@@ -20,9 +20,11 @@ struct JobConnectors {
   // As Source::ListPartitions, but a first listing follows `replayed_partitions`.
   std::vector<PartitionInfo> ListPartitions(const TableDefinition& table,
                                             const std::vector<PartitionInfo>& known) const {
-    std::vector<PartitionInfo> listing = sources.at(table.table_index)->ListPartitions(known);
-    if (!known.empty() || !replayed_partitions.contains(table.table_index)) return listing;
-    return ArrangePartitions(table, std::move(listing), replayed_partitions.at(table.table_index));
+    const Source& source = *sources.at(table.table_index);
+    if (!known.empty() || !replayed_partitions.contains(table.table_index)) return source.ListPartitions(known);
+    const std::vector<ReplayedPartition>& replayed = replayed_partitions.at(table.table_index);
+    return ArrangePartitions(table, source.ListInheritingPartitions(ListReplayedGroupStarts(table, replayed)),
+                             replayed);
   }
 };
 

@@ -70,4 +70,17 @@ std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::
   return listing;
 }
 
+std::vector<PartitionInfo> ListReplayedGroupStarts(const TableDefinition& table,
+                                                   const std::vector<ReplayedPartition>& replayed) {
+  const std::string mode = OptionReader(table).FindString("scan.startup.mode").value_or("group-offsets");
+  std::vector<PartitionInfo> partitions;
+  for (const ReplayedPartition& partition : replayed) {
+    if ((mode == "group-offsets" && HasMovingStart(table)) ||
+        (mode == "specific-offsets" && partition.startup_position == GetStartupPosition(table))) {
+      partitions.push_back({.name = partition.name});
+    }
+  }
+  return partitions;
+}
+
 }  // namespace lockstep

@@ -26,4 +26,9 @@ std::vector<ReplayedPartition> DescribeReplayedPartitions(const TableDefinition&
 std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::vector<PartitionInfo> listing,
                                              const std::vector<ReplayedPartition>& replayed);
 
+// Returns, without descriptors, the partitions whose start in `replayed` replaces one that the consumer group may
+// decide.
+std::vector<PartitionInfo> ListReplayedGroupStarts(const TableDefinition& table,
+                                                   const std::vector<ReplayedPartition>& replayed);
+
 }  // namespace lockstep

@@ -164,7 +164,8 @@ class Source {
   // unreachable, and JobError if a known partition was replaced or has disappeared.
   virtual std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const = 0;
 
-  // As ListPartitions({}), for a caller that replaces the start offsets by those of `earlier_partitions`.
+  // As ListPartitions({}), but the startup options do not apply to the topics of `earlier_partitions`. Their partitions
+  // start as they do there, or else at offset 0. An earlier partition without a descriptor only names its topic.
   virtual std::vector<PartitionInfo> ListInheritingPartitions(
       const std::vector<PartitionInfo>& /*earlier_partitions*/) const {
     return ListPartitions({});

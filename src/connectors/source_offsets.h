@@ -2,14 +2,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 namespace lockstep {
 
 struct PartitionInfo;
-
-inline constexpr char kJobCopySeparator = '.';
 
 // The offsets that a table covers in one partition at the moment. `end` is exclusive.
 struct OffsetRange {
@@ -25,12 +24,14 @@ class SourceOffsets {
 
   virtual std::vector<OffsetRange> ListOffsetRanges(const std::vector<PartitionInfo>& partitions) = 0;
 
-  // Gives each of `partitions` that is also in `earlier_partitions` the start offset that it has there. No I/O.
-  virtual void CopyStartOffsets(const std::vector<PartitionInfo>& earlier_partitions,
-                                std::vector<PartitionInfo>& partitions) const = 0;
+  // Returns what remains of `partitions` from `next_offsets` on. Omits those of another connector. No I/O.
+  virtual std::vector<PartitionInfo> AdvancePartitions(const std::vector<PartitionInfo>& partitions,
+                                                       const std::vector<int64_t>& next_offsets) const = 0;
+
+  // Returns, by topic, the value of 'scan.startup.specific-offsets' for the starts of `partitions`. No I/O.
+  virtual std::map<std::string, std::string> FormatStartOffsets(const std::vector<PartitionInfo>& partitions) const = 0;
 
   // Tells the servers, if the table asks for that, that the job's checkpoint covers the records before `next_offsets`.
-  // In a copy of a job that may be a trial, `job_id` continues with kJobCopySeparator and an id of the copy.
   // `confirm_ownership` runs before each write, and prevents it by throwing.
   virtual void CommitOffsets(const std::string& job_id, const std::vector<PartitionInfo>& partitions,
                              const std::vector<int64_t>& next_offsets,

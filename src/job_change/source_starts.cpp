@@ -183,7 +183,6 @@ void InheritGroupStart(const TableDefinition& table, const Source& source, proto
   } catch (const JobError& error) {
     throw PlanError(table.location, "{}", error.what());
   }
-  source.GetOffsets()->CopyStartOffsets(committed_partitions, partitions);
   if (const std::optional<std::string> cause = FindUnreadableStart(source, partitions)) {
     throw PlanError(table.location,
                     "the job itself commits the offsets of group '{}', so table '{}' must be read from the job's "

@@ -134,7 +134,8 @@ Reply PreviewJob(const proto::JobSpec& spec, const std::string& store_location) 
   return {200, Json{{"changes", EncodeChangeReport(changes)}}};
 }
 
-Reply SubmitJob(Node& node, const proto::JobSpec& spec) {
+Reply SubmitJob(Node& node, proto::JobSpec spec, const std::string& store_location) {
+  spec.set_store_location(store_location);
   return AskLeader(node, [spec](Leader& leader, const ReplyHandler& reply) {
     leader.SubmitJob(
         spec,
@@ -306,7 +307,7 @@ void ApiServer::Start(Node& node) {
   server_->Post("/api/v1/acknowledge-stop", CreateHandler([&node](const Request&) { return AcknowledgeStop(node); }));
   server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
-                  return SubmitJob(node, ParseSubmission(request.body));
+                  return SubmitJob(node, ParseSubmission(request.body), options_.store_location);
                 }));
   server_->Post("/api/v1/dry-run", CreateHandler([this](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");

@@ -44,6 +44,11 @@ nlohmann::json EncodeSubmission(const proto::JobSpec& spec) {
                          {"from_savepoint", spec.savepoint_location()},
                          {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
   if (spec.checkpoint_interval_ms() != 0) body["checkpoint_interval_ms"] = spec.checkpoint_interval_ms();
+  if (spec.role() == proto::TRIAL) body["role"] = "trial";
+  if (spec.has_predecessor()) {
+    body.update(
+        {{"predecessor", spec.predecessor().store_location()}, {"predecessor_name", spec.predecessor().name()}});
+  }
   return body;
 }
 
@@ -65,6 +70,13 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
       spec.set_allows_changes(value.get<bool>());
     } else if (key == "from_savepoint") {
       spec.set_savepoint_location(DecodeString(key, value));
+    } else if (key == "predecessor") {
+      spec.mutable_predecessor()->set_store_location(DecodeString(key, value));
+    } else if (key == "predecessor_name") {
+      spec.mutable_predecessor()->set_name(DecodeString(key, value));
+    } else if (key == "role") {
+      if (value != "production" && value != "trial") throw PlanError("field 'role' must be 'production' or 'trial'");
+      spec.set_role(value == "trial" ? proto::TRIAL : proto::PRODUCTION);
     } else if (key == "batch_size") {
       spec.set_batch_size(DecodeInteger(key, value, 0, INT32_MAX));
     } else if (key == "operators") {
@@ -76,6 +88,9 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
     }
   }
   CheckJobName(spec.name());
+  if (spec.has_predecessor() && spec.predecessor().store_location().empty()) {
+    throw PlanError("field 'predecessor' must be the location of a store");
+  }
   if (spec.sql().empty()) throw PlanError("field 'sql' is required");
   spec.set_sql(PrepareStoredSql(spec.sql()));
   if (spec.checkpoint_interval_ms() == 0) ResolveCheckpointInterval(CompileJob(spec.sql()), spec);

@@ -159,17 +159,42 @@ void AddCheckpointedFigures(const JobStatus& status, const CheckpointSummary& ch
   }
 }
 
+Json FormatJobReference(const proto::JobReference& job) {
+  return job.name().empty() ? Json() : Json{{"store", job.store_location()}, {"name", job.name()}};
+}
+
+Json FormatNextOffsets(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  Json entries = Json::array();
+  for (const auto& [table_index, source] : plan.connectors.sources) {
+    const std::shared_ptr<SourceOffsets> offsets = source->GetOffsets();
+    if (offsets == nullptr) continue;
+    const std::vector<PartitionInfo> remaining =
+        offsets->AdvancePartitions(GetPartitions(manifest, table_index), GetResumeOffsets(manifest, table_index));
+    for (const auto& [topic, text] : offsets->FormatStartOffsets(remaining)) {
+      entries.push_back(
+          {{"table", plan.logical_plan.tables[table_index]->name}, {"topic", topic}, {"specific_offsets", text}});
+    }
+  }
+  return entries;
+}
+
 }  // namespace
 
 Json FormatJobStatus(const JobStatus& status) {
   const proto::JobRecord& record = status.record;
   const std::string record_error = GetJobError(record);
   const std::string& error = record_error.empty() ? status.last_failure : record_error;
+  const bool has_drained = !IsJobActive(record) && record.is_drained();
+  const bool has_commit_error = has_drained && !record.offset_commit_error().empty();
   Json job = {{"name", record.name()},
               {"id", record.job_id()},
               {"state", absl::AsciiStrToLower(proto::JobRecord::State_Name(record.state()))},
               {"error", error.empty() ? Json() : Json(error)},
               {"is_drained", !IsJobActive(record) && IsJobDrained(record)},
+              {"offset_commit_error", has_commit_error ? Json(record.offset_commit_error()) : Json()},
+              {"role", record.role() == proto::TRIAL ? "trial" : "production"},
+              {"predecessor", FormatJobReference(record.predecessor())},
+              {"successor", FormatJobReference(record.successor())},
               {"warnings", FormatWarnings(status)},
               {"recovery_count", record.recovery_count()},
               {"attempt", status.has_attempt ? FormatAttempt(status) : Json()}};
@@ -177,6 +202,7 @@ Json FormatJobStatus(const JobStatus& status) {
     AddCheckpointedFigures(status, *status.final_summary, job);
   } else if (status.manifest != nullptr) {
     AddCheckpointedFigures(status, SummarizeCheckpoint(*status.plan, record, *status.manifest), job);
+    if (has_drained) job["next_offsets"] = FormatNextOffsets(*status.plan, *status.manifest);
   }
   return job;
 }

@@ -37,7 +37,11 @@ struct InterruptibleOffsets final : SourceOffsets {
     if (is_down) throw TransientError("the broker is down");
     return {{0, 0}};
   }
-  void CopyStartOffsets(const std::vector<PartitionInfo>&, std::vector<PartitionInfo>&) const override {}
+  std::vector<PartitionInfo> AdvancePartitions(const std::vector<PartitionInfo>&,
+                                               const std::vector<int64_t>&) const override {
+    return {};
+  }
+  std::map<std::string, std::string> FormatStartOffsets(const std::vector<PartitionInfo>&) const override { return {}; }
   void CommitOffsets(const std::string&, const std::vector<PartitionInfo>&, const std::vector<int64_t>&,
                      const std::function<void()>&) override {}
 

@@ -1,5 +1,7 @@
 #include "simulation/faults.h"
 
+#include "checkpoint/cluster_log.h"
+
 namespace lockstep {
 namespace {
 
@@ -141,6 +143,22 @@ Task StopJobs(SimulatedCluster& cluster, int /*machine_index*/) {
   return [] {};
 }
 
+// Appends to the log in the leader's term, as a successor that retires a job does.
+Task AppendAsSuccessor(SimulatedCluster& cluster, int /*machine_index*/) {
+  const Task append_entry = [&cluster] {
+    proto::LogEntry entry = ReadLatestEntry(cluster.observed_store());
+    if (entry.sequence() == 0) return;
+    entry.set_sequence(entry.sequence() + 1);
+    AppendEntry(cluster.observed_store(), entry);
+  };
+  Scheduler& scheduler = cluster.scheduler();
+  for (int index = 0; index < 10; ++index) {
+    scheduler.Schedule(scheduler.DrawDuration({}, std::chrono::seconds(3)),
+                       [&scheduler, append_entry] { scheduler.RunAsObserver(append_entry); });
+  }
+  return [] {};
+}
+
 }  // namespace
 
 const std::vector<FaultKind>& GetFaultKinds() {
@@ -170,8 +188,11 @@ const std::vector<FaultKind>& GetFaultKinds() {
 }
 
 const std::vector<FaultKind>& GetOperationKinds() {
-  static const std::vector<FaultKind> kinds = {
-      {"shift-clock", ShiftClock}, {"leave", LeaveCluster}, {"join", JoinCluster}, {"stop-jobs", StopJobs}};
+  static const std::vector<FaultKind> kinds = {{"shift-clock", ShiftClock},
+                                               {"leave", LeaveCluster},
+                                               {"join", JoinCluster},
+                                               {"stop-jobs", StopJobs},
+                                               {"successor-append", AppendAsSuccessor}};
   return kinds;
 }
 

@@ -29,9 +29,19 @@ from .job import Destination, Job, Query, format_job
 from .job_process import JobProcess
 
 SKIP_ADVICE = re.compile(r"add '([^']+)' to the option '([\w.-]+)'")
+HANDOVER_REFUSAL = re.compile("is retired|has not been stopped|has not drained")
 # The fuzzer's state is small, so only these limits make it spill. The last does not.
 MEMORY_LIMITS = ["4KiB", "16KiB", "16KiB", "1GiB"]
-STEP_WEIGHTS = {"edit": 8, "restart": 2, "savepoint": 2, "restore": 4, "pause": 1, "takeover": 1, "poison": 1}
+STEP_WEIGHTS = {
+    "edit": 8,
+    "restart": 2,
+    "savepoint": 2,
+    "restore": 4,
+    "pause": 1,
+    "takeover": 1,
+    "poison": 1,
+    "handover": 3,
+}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -49,6 +59,7 @@ class Settings:
 class Store:
     arguments: list[str]
     job: Job  # Of its last checkpoint.
+    is_retired: bool = False  # Or a refused successor.
 
 
 class LifecycleSequence:
@@ -78,6 +89,7 @@ class LifecycleSequence:
             "restart": self._restart_job,
             "savepoint": self._create_savepoint,
             "restore": self._switch_store,
+            "handover": self._hand_over_job,
             "pause": self._pause_node,
             "takeover": self._replace_paused_job,
             "poison": self._send_poison_record,
@@ -146,12 +158,13 @@ class LifecycleSequence:
 
     def _switch_store(self) -> None:
         """Restores a savepoint, or returns to a store that ran earlier."""
-        if len(self._stores) == 1:
+        if sum(not store.is_retired for store in self._stores) == 1:
             self._create_savepoint()
         self._end_job()
         previous_store = self._store
         self._store = self._random.choice(
-            [store for store in self._stores if store is not previous_store] or self._stores
+            [store for store in self._stores if store is not previous_store and not store.is_retired]
+            or [previous_store]
         )
         is_accepted = self._try_job(self._store.job)
         self._record_step(f"restore {'accepted' if is_accepted else 'refused'}")
@@ -160,6 +173,38 @@ class LifecycleSequence:
                 raise self._describe_exit()
             self._store = previous_store
             self._resume_job()
+
+    def _hand_over_job(self) -> None:
+        """Starts two successors at once and kills them at any point. Exactly one of them must be able to continue."""
+        self._end_job()
+        has_stopped_cleanly = self._processes[-1].get_exit_status() == 0
+        predecessor = self._store
+        successors = [
+            Store(["--store", f"store-{index}", "--predecessor", predecessor.arguments[1]], predecessor.job)
+            for index in range(len(self._stores), len(self._stores) + 2)
+        ]
+        self._stores += successors
+        for store in successors:
+            self._store = store
+            self._start_process(store.job)
+        time.sleep(self._random.uniform(0, 0.15))
+        for process in self._processes[-2:]:
+            process.kill_all_nodes()
+
+        accepted_stores = []
+        for store in [*self._random.sample(successors, 2), predecessor]:
+            self._store = store
+            store.is_retired = not self._try_job(store.job)
+            if not store.is_retired:
+                accepted_stores.append(store)
+                self._end_job()
+            elif not HANDOVER_REFUSAL.search(self._processes[-1].read_log()):
+                raise self._describe_exit()
+        if len(accepted_stores) != 1 or (has_stopped_cleanly and accepted_stores[0] is predecessor):
+            raise ViolationError("wrong handover", f"the job runs in {[store.arguments for store in accepted_stores]}")
+        self._store = accepted_stores[0]
+        self._record_step(f"handover {'refused' if self._store is predecessor else 'accepted'}")
+        self._resume_job()
 
     def _pause_node(self) -> None:
         self._processes[-1].pause_node(self._random.randrange(6))

@@ -248,7 +248,7 @@ void AttemptCoordinator::RecordPositions() {
 void AttemptCoordinator::CheckDrained() {
   if (!is_draining_ || is_checkpointing_) return;
   tracker_.Drain();
-  if (tracker_.IsComplete() && !offset_committer_.IsPending()) scope_.Post(callbacks_.on_drained);
+  if (tracker_.IsComplete() && offset_committer_.Drain()) scope_.Post(callbacks_.on_drained);
 }
 
 bool AttemptCoordinator::AwaitsOnlyOffsetCommit() const {

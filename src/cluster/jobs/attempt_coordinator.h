@@ -57,6 +57,7 @@ class AttemptCoordinator {
 
   // Whether nothing else delays `on_drained`.
   bool AwaitsOnlyOffsetCommit() const;
+  std::string DescribeUncommittedOffsets() const { return offset_committer_.DescribeUncommittedOffsets(); }
 
   void HandleMetrics(const proto::AttemptMetrics& metrics);
   void DescribeAttempt(JobStatus& status) const;

@@ -13,8 +13,8 @@
 #include "checkpoint/savepoint.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
+#include "cluster/handover/handover.h"
 #include "cluster/publishing/sink_claims.h"
-#include "connectors/source_offsets.h"
 #include "job_change/due_results.h"
 #include "job_change/job_change.h"
 #include "job_change/ordered_results.h"
@@ -23,6 +23,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxJobNameLength = 64;
+constexpr int kMaxHandoverAttemptCount = 8;
 
 // Browsers and most HTTP clients remove such a segment from a path.
 void CheckNewJobName(const std::string& name) {
@@ -144,13 +145,15 @@ proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name,
   const proto::LogEntry entry = ReadLatestEntry(store);
   for (const proto::JobRecord& other : entry.jobs()) {
     if (other.job_id() == job_id && other.name() != name) {
-      throw PlanError("the savepoint is of job '{}' of this store; restore it into another store", other.name());
+      throw PlanError(
+          "the checkpoint is of job '{}' of this store; submit the job under that name, or restore it into another "
+          "store",
+          other.name());
     }
   }
   proto::JobRecord record;
   record.set_name(name);
   record.set_job_id(job_id);
-  record.set_offset_committer_id(savepoint.record().offset_committer_id());
   record.set_shard_count(savepoint.record().shard_count());
   record.set_is_drained(savepoint.record().is_drained());
   record.set_restored_checkpoint_id(savepoint.manifest().checkpoint_id());
@@ -158,14 +161,51 @@ proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name,
   return record;
 }
 
-// A sink that stores nothing has no location that a trial would change.
-bool IsRestoredIntoNewSinks(const proto::JobRecord& record, const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  return !record.restored_manifest_key().empty() && manifest.checkpoint_id() == record.restored_checkpoint_id() &&
-         std::ranges::all_of(plan.connectors.sinks, [&](const auto& entry) {
-           const auto connector = OptionReader(*plan.logical_plan.tables[entry.first]).FindString("connector");
-           return connector == "print" || connector == "blackhole" ||
-                  std::ranges::count(manifest.new_sink_indexes(), entry.first) != 0;
-         });
+// `record` and `manifest` are those before the admission.
+Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manifest manifest, const Handover& handover,
+                       const proto::JobSpec& spec, const PhysicalPlan& plan, std::string manifest_key,
+                       JobIdReservations& reservations) {
+  handover.CheckNoOtherSuccessor(store);
+  handover.CheckPredecessorIsDrained();
+  ChangeReport changes;
+  std::string warning;
+  std::optional<proto::Savepoint> savepoint = handover.GetInheritedCheckpoint();
+  const bool is_inherited = savepoint.has_value();
+  if (!is_inherited) savepoint = SelectSavepoint(store, record, manifest, spec, warning);
+  if (savepoint) {
+    manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint->record().job_id()));
+    const std::string replaced_manifest_key = record.manifest_key();
+    record = ReserveRestoredJob(store, record.name(), *savepoint, reservations);
+    record.set_restored_location(spec.savepoint_location());
+    const auto source_store = is_inherited ? handover.predecessor_store() : OpenObjectStore(spec.savepoint_location());
+    changes = is_inherited ? ApplyJob(*source_store, savepoint->record(), spec, plan, *savepoint->mutable_manifest())
+                           : ApplyJobToSavepoint(spec, plan, *savepoint);
+    ImportSavepoint(*source_store, store, replaced_manifest_key, *savepoint);
+    manifest = savepoint->manifest();
+  } else {
+    changes = ApplyJob(store, record, spec, plan, manifest);
+  }
+  if (record.state() == proto::JobRecord::FINISHED) return {record};
+
+  handover.ApplyToJob(record, manifest);
+  WriteStoredMessage(store, manifest_key, manifest);
+  record.set_manifest_key(manifest_key);
+  record.set_state(proto::JobRecord::RUNNING);
+  record.set_attempt_id(0);
+  record.set_admission_id(ComputeChecksum(manifest_key));
+  record.clear_error();
+  handover.RetirePredecessor(store, record);
+  return {record, changes, warning};
+}
+
+// Returns std::nullopt unless the job would inherit its predecessor's checkpoint.
+std::optional<ChangeReport> PreviewHandover(ObjectStore& store, const proto::JobRecord& record, uint64_t checkpoint_id,
+                                            const proto::JobSpec& spec, const PhysicalPlan& plan) {
+  const Handover handover(record, checkpoint_id, spec, plan);
+  handover.CheckNoOtherSuccessor(store);
+  std::optional<proto::Savepoint> inherited = handover.GetInheritedCheckpoint();
+  if (!inherited) return std::nullopt;
+  return ApplyJob(*handover.predecessor_store(), inherited->record(), spec, plan, *inherited->mutable_manifest());
 }
 
 }  // namespace
@@ -187,38 +227,22 @@ proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::str
   return record;
 }
 
-Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec, const PhysicalPlan& plan,
-                   std::string manifest_key, JobIdReservations& reservations) {
+Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
+                   const PhysicalPlan& plan, const std::string& manifest_key, JobIdReservations& reservations) {
   if (record.manifest_key().empty()) CheckNewJobName(record.name());
   proto::Manifest manifest;
   if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
-  ChangeReport changes;
-  std::string warning;
-  std::optional<proto::Savepoint> savepoint = SelectSavepoint(store, record, manifest, spec, warning);
-  if (savepoint) {
-    manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint->record().job_id()));
-    const std::string replaced_manifest_key = record.manifest_key();
-    record = ReserveRestoredJob(store, record.name(), *savepoint, reservations);
-    record.set_restored_location(spec.savepoint_location());
-    changes = ApplyJobToSavepoint(spec, plan, *savepoint);
-    ImportSavepoint(*OpenObjectStore(spec.savepoint_location()), store, replaced_manifest_key, *savepoint);
-    manifest = savepoint->manifest();
-  } else {
-    changes = ApplyJob(store, record, spec, plan, manifest);
+  for (int attempt_count = 0; attempt_count < kMaxHandoverAttemptCount; ++attempt_count) {
+    const Handover handover(record, manifest.checkpoint_id(), spec, plan);
+    try {
+      return AdmitJobOnce(store, record, manifest, handover, spec, plan, manifest_key, reservations);
+    } catch (const JobError&) {
+      if (!handover.HasPredecessorAdvanced()) throw;
+    }
   }
-  if (record.state() == proto::JobRecord::FINISHED) return {record};
-
-  WriteStoredMessage(store, manifest_key, manifest);
-  record.set_manifest_key(manifest_key);
-  record.set_state(proto::JobRecord::RUNNING);
-  record.set_attempt_id(0);
-  record.set_admission_id(ComputeChecksum(manifest_key));
-  if (IsRestoredIntoNewSinks(record, plan, manifest) && (savepoint || record.offset_committer_id().empty())) {
-    record.set_offset_committer_id(
-        fmt::format("{}{}{:016x}", record.job_id(), kJobCopySeparator, record.admission_id()));
-  }
-  record.clear_error();
-  return {record, changes, warning};
+  throw PlanError(
+      "the predecessor replaces its checkpoints faster than they can be copied; stop it first, or start "
+      "the trial with --from-savepoint");
 }
 
 ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan) {
@@ -228,6 +252,7 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
     const proto::JobRecord* record = FindJob(entry, spec.name());
     if (record == nullptr) {
       CheckNewJobName(spec.name());
+      if (const auto changes = PreviewHandover(store, {}, /*checkpoint_id=*/0, spec, plan)) return *changes;
       break;
     }
     proto::Manifest manifest;
@@ -238,6 +263,7 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
       if (ReadEntryAfter(store, entry.sequence())) continue;
       throw;
     }
+    if (const auto changes = PreviewHandover(store, *record, manifest.checkpoint_id(), spec, plan)) return *changes;
     if (std::string warning; SelectSavepoint(store, *record, manifest, spec, warning)) break;
     if (!IsJobActive(*record)) return ApplyJob(store, *record, spec, plan, manifest);
     const AuditReader read_audit = [&](const auto& consume) {

@@ -30,10 +30,11 @@ struct Admission {
 };
 
 // Writes a manifest with `spec` and the job's last checkpoint or savepoint, if any, under `manifest_key`, and returns
-// `record` ready to run from it. A finished job is returned unchanged, and a refusal writes nothing. The caller
+// `record` ready to run from it. A finished job is returned unchanged, and a refusal changes no job. The job's
+// predecessor, if any, is retired on return. The caller
 // releases the job's `reservations` once the record is durable or the call has failed.
-Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec, const PhysicalPlan& plan,
-                   std::string manifest_key, JobIdReservations& reservations);
+Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
+                   const PhysicalPlan& plan, const std::string& manifest_key, JobIdReservations& reservations);
 
 // Returns what admitting the job would change if it had stopped at its last checkpoint. Writes nothing.
 ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan);

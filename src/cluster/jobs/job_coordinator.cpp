@@ -28,15 +28,6 @@ constexpr Duration kProgressCheckInterval = std::chrono::seconds(1);
 // A job that has never reached its sources or sinks more likely has a wrong address than an outage.
 constexpr Duration kFirstStartTimeout = std::chrono::seconds(60);
 
-std::string DescribeUncommittedOffsets(const JobStatus& status) {
-  std::string description = fmt::format(
-      "{}; its output is complete, but a job at 'group-offsets' would repeat records, so resume it unchanged and stop "
-      "it again",
-      kUncommittedOffsetsError);
-  for (const auto& [table_index, error] : status.offset_commit_errors) description += ". A commit failed: " + error;
-  return description;
-}
-
 struct PreparedJob {
   LoadedJob job;
   bool has_new_manifest = false;
@@ -267,11 +258,7 @@ void JobCoordinator::ScheduleProgressCheck(const JobStatus& previous, uint64_t p
       if (check_count * kProgressCheckInterval < kStopTimeout)
         return ScheduleProgressCheck(previous, previous_published_id, check_count + 1);
     }
-    if (attempt_ != nullptr && attempt_->AwaitsOnlyOffsetCommit()) {
-      const std::string error = DescribeUncommittedOffsets(GetStatus());
-      spdlog::warn("job '{}': {}", job_.name, error);
-      return EndJob(proto::JobRecord::STOPPED, error);
-    }
+    if (attempt_ != nullptr && attempt_->AwaitsOnlyOffsetCommit()) return HandleDrained();
     spdlog::warn("job '{}': stopping before its output is published; resume the job to publish it", job_.name);
     EndJob(proto::JobRecord::STOPPED, last_failure_);
   });
@@ -317,6 +304,7 @@ void JobCoordinator::HandleFailure(const proto::Failure& failure) {
 
 void JobCoordinator::HandleDrained() {
   GetRecord().set_is_drained(true);
+  GetRecord().set_offset_commit_error(attempt_->DescribeUncommittedOffsets());
   GetRecord().set_has_unsaved_work(false);
   EndJob(job_.manifest->is_final() ? proto::JobRecord::FINISHED : proto::JobRecord::STOPPED);
 }

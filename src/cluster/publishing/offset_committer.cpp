@@ -11,6 +11,7 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kCommitRetryDelay = std::chrono::milliseconds(500);
+constexpr std::chrono::seconds kDrainTimeout{15};
 constexpr Duration kMaxConfirmationAge = std::chrono::seconds(1);  // Less than the leader's lease.
 
 // The servers do not fence a commit, so a confirmation during which the node may have been paused is repeated.
@@ -27,12 +28,12 @@ Task CreateRecentOwnershipCheck(NodeContext& context, const proto::JobRecord& jo
 
 OffsetCommitter::OffsetCommitter(NodeContext& context, const PhysicalPlan& plan, const proto::JobRecord& job,
                                  Task on_progress)
-    : job_id_(job.offset_committer_id().empty() ? job.job_id() : job.offset_committer_id()),
+    : job_id_(job.job_id()),
       confirm_ownership_(CreateRecentOwnershipCheck(context, job)),
       on_progress_(std::move(on_progress)),
       scope_(context.executor) {
-  // A replay has the SQL of a live job, and must not rewind that job's group.
-  if (plan.replayed_overrides) return;
+  // A trial or a replay has the SQL of a live job, and must not rewind that job's group.
+  if (job.role() == proto::TRIAL || plan.replayed_overrides) return;
   for (const auto& [table_index, source] : plan.connectors.sources) {
     if (std::shared_ptr<SourceOffsets> offsets = source->GetOffsets()) {
       tables_[table_index] = {.name = plan.logical_plan.tables.at(table_index)->name, .offsets = std::move(offsets)};
@@ -81,6 +82,27 @@ void OffsetCommitter::StartCommit(int table_index) {
 
 bool OffsetCommitter::IsPending() const {
   return std::ranges::any_of(tables_, [](const auto& item) { return item.second.is_committing; });
+}
+
+bool OffsetCommitter::Drain() {
+  if (!std::exchange(is_draining_, true)) {
+    scope_.PostDelayed(kDrainTimeout, [this] {
+      has_drain_timed_out_ = true;
+      spdlog::warn("the job ends without its last offset commit: {}", DescribeUncommittedOffsets());
+      on_progress_();
+    });
+  }
+  return has_drain_timed_out_ || !IsPending();
+}
+
+std::string OffsetCommitter::DescribeUncommittedOffsets() const {
+  std::string description;
+  for (const auto& [table_index, table] : tables_) {
+    if (!table.is_committing && table.error.empty()) continue;
+    description += fmt::format("{}table '{}': {}", description.empty() ? "" : "; ", table.name,
+                               table.error.empty() ? "the commit has timed out" : table.error);
+  }
+  return description;
 }
 
 std::map<int, std::string> OffsetCommitter::GetErrors() const {

@@ -4,13 +4,11 @@ import csv
 import subprocess
 
 import pytest
-from consumer_group_jobs import PREDECESSOR
-from kafka_jobs import BOUNDED, make_messages, read_file_ids, run_job, write_job
-from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from kafka_jobs import BOUNDED, run_job
+from lockstep_command import REFUSED_STATUS, run_lockstep
 from reconcile_jobs import write_session_job
 from recorded_map_casts import get_archive_path
 from recorded_map_casts import write_job as write_map_job
-from successor_jobs import create_source
 from tumble_jobs import EventTopic
 
 pytestmark = pytest.mark.xdist_group("operator_advice")
@@ -47,16 +45,3 @@ def test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job(tmp_path):
     subprocess.run(["tar", "--extract", "--file", get_archive_path("cast-map-key")], cwd=tmp_path, check=True)
     write_map_job(tmp_path, "cast-map-key")
     assert "scan.startup" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
-
-
-def test_a_recurring_job_that_sets_any_after_its_refusal_is_warned_of_repeated_records(kafka, driver, tmp_path):
-    topic, source = create_source(kafka, driver)
-    source |= BOUNDED
-    run_job(write_job(tmp_path / "first", source))
-    driver.produce(topic, make_messages(range(10, 20)))
-    run_job(write_job(tmp_path / "second", source))
-    driver.produce(topic, make_messages(range(20, 30)))
-    messages = run_job(write_job(tmp_path / "refused", source), FAILED_STATUS).stderr
-    messages += run_job(write_job(tmp_path, source | {PREDECESSOR: "any"}), FAILED_STATUS).stderr
-    assert read_file_ids(tmp_path) == []
-    assert messages.count("names its last run once, and then sets 'any'") == 2

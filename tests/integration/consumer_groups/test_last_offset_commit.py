@@ -6,16 +6,13 @@ import time
 
 import pytest
 from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
-from consumer_group_jobs import PREDECESSOR
 from fault_proxies import run_kafka_proxy
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
-from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, write_job
-from known_bugs import mark_known_bug
+from kafka_jobs import BOUNDED, create_topic, describe_group, get_table_options, make_messages, read_file_ids, write_job
 from lockstep_command import FAILED_STATUS, run_lockstep
 from server_process import wait_until
-from start_offset_jobs import assert_output_ids
-from successor_jobs import create_source
+from successor_jobs import assert_successor_repeats_no_record, create_source
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
@@ -27,25 +24,16 @@ def write_proxied_job(directory, kafka, source):
     write_job(directory, source | {"properties.bootstrap.servers": kafka.get_bootstrap_servers("PROXY")})
 
 
-def assert_successor_repeats_no_record(directory, driver, source):
-    assert read_file_ids(directory) == list(range(20))
-    time.sleep(COMMIT_DELAY_SECONDS)
-    driver.produce(source["topic"], make_messages([20]))
-    job = get_status(directory, "job")
-    print(job)
-    assert_output_ids(directory / "successor", source | BOUNDED | {PREDECESSOR: job["id"]}, [20])
-
-
 @pytest.mark.parametrize(
     ("paused_api_key", "last_signal"),
     [
         (OFFSET_FETCH, signal.SIGKILL),
         (OFFSET_FETCH, signal.SIGCONT),
-        pytest.param(OFFSET_COMMIT, signal.SIGCONT, marks=mark_known_bug(377, is_deterministic=False)),
+        (OFFSET_COMMIT, signal.SIGCONT),
     ],
 )
-def test_a_deposed_leader_does_not_rewind_the_group(paused_api_key, last_signal, kafka, driver, tmp_path):
-    """With OFFSET_COMMIT, the proxy also delays that request until the job has stopped."""
+def test_a_deposed_leader_does_not_rewind_the_successor(paused_api_key, last_signal, kafka, driver, tmp_path):
+    """With OFFSET_COMMIT, the proxy also delays that request until the job has stopped, which rewinds the group."""
     topic, source = create_source(kafka, driver)
     write_proxied_job(tmp_path, kafka, source)
     should_pause, is_paused, has_stopped = (threading.Event() for _ in range(3))
@@ -72,7 +60,11 @@ def test_a_deposed_leader_does_not_rewind_the_group(paused_api_key, last_signal,
             run_lockstep(tmp_path, "stop", "job")
             has_stopped.set()
             leader.process.send_signal(last_signal)
-            assert_successor_repeats_no_record(tmp_path, driver, source)
+            time.sleep(COMMIT_DELAY_SECONDS)
+            assert paused_api_key == OFFSET_COMMIT or describe_group(kafka, topic) == {0: (20, 0)}
+            expected_offsets = {"table": "events", "topic": topic, "specific_offsets": "partition:0,offset:20"}
+            assert get_status(tmp_path, "job")["next_offsets"] == [expected_offsets]
+            assert_successor_repeats_no_record(tmp_path, driver, topic)
 
 
 @pytest.mark.parametrize("has_outage", [False, True])
@@ -92,7 +84,8 @@ def test_a_stop_during_a_broker_outage_commits_its_offsets(has_outage, kafka, dr
             is_down.set()
             threading.Timer(COMMIT_DELAY_SECONDS, is_down.clear).start()
         run_lockstep(tmp_path, "stop", "job")
-        assert_successor_repeats_no_record(tmp_path, driver, source)
+        assert describe_group(kafka, topic) == {0: (20, 0)}
+        assert_successor_repeats_no_record(tmp_path, driver, topic)
 
 
 def test_a_stop_that_times_out_names_the_pending_commit(kafka, driver, tmp_path):
@@ -114,7 +107,8 @@ def test_a_stop_that_times_out_names_the_pending_commit(kafka, driver, tmp_path)
         is_restored.set()
         submit_job(tmp_path, "job.sql")
         run_lockstep(tmp_path, "stop", "job")
-        assert_successor_repeats_no_record(tmp_path, driver, source)
+        assert describe_group(kafka, topic) == {0: (20, 0)}
+        assert_successor_repeats_no_record(tmp_path, driver, topic)
 
 
 def test_a_bounded_job_ends_if_the_broker_cannot_create_the_offsets_topic(tmp_path):

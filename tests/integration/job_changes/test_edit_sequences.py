@@ -85,7 +85,7 @@ def test_a_savepoint_is_restored_after_a_refused_start_without_it(omits_savepoin
     topic.produce_seconds(range(25, 45))
     if omits_savepoint:
         result = run_lockstep(tmp_path, "run", "job.sql", "--store", "new", expected_status=FAILED_STATUS)
-        assert "belongs to another job" in result.stderr
+        assert "--predecessor" in result.stderr
     sql = source + declare_sink("totals", "restored") + format_insert("totals")
     run_until_window(
         tmp_path, sql, "restored", 30, "--store", "new", "--from-savepoint", "savepoint", "--allow-changes"

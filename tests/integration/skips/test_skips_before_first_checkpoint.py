@@ -90,3 +90,14 @@ def test_an_entry_that_is_added_after_a_run_with_comments_skips_no_valid_record(
     assert f"the entry '{entries[0]}'" in error
     run_job(write_division_job(tmp_path, options, entries[1:]))
     assert read_file_ids(tmp_path) == [1, 2]
+
+
+def test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoint(tmp_path):
+    (tmp_path / "input.csv").write_text("1,1\n\n1,2\n1,x\n1,3\n")
+    write_job(tmp_path, CSV_SOURCE, source_columns="a INT, b INT", query="SELECT a * b FROM events")
+    entry = read_suggested_entry(tmp_path)
+    assert entry.startswith("input.csv:2@")
+    source = CSV_SOURCE | {"scan.skip.records": entry}
+    write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes")
+    assert sorted(read_file_ids(tmp_path)) == [0, 1, 2, 3]

@@ -1,19 +1,13 @@
-"""Jobs that continue at the offsets of a predecessor."""
+"""Jobs with a consumer group, and their successors."""
 
 import subprocess
 
-from consumer_group_jobs import GROUP_START, PREDECESSOR, run_for_job_ids
+from background_process import RunningJob
 from kafka_cluster import build_java_command
-from kafka_jobs import (
-    BOUNDED,
-    create_topic,
-    get_table_options,
-    make_messages,
-    read_file_ids,
-    run_job,
-    write_job,
-)
+from kafka_jobs import create_topic, get_table_options, make_messages, read_file_ids
 
+GROUP_START = {"scan.startup.mode": None, "properties.auto.offset.reset": "earliest"}
+SUCCESSOR_OPTIONS = ("--store", "successor", "--predecessor", ".lockstep")
 AUTHORIZER_SETTINGS = {
     "authorizer.class.name": "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
     "allow.everyone.if.no.acl.found": "true",
@@ -34,11 +28,15 @@ def run_kafka_tool(kafka, class_name, *arguments):
     subprocess.run([*command, "--bootstrap-server", kafka.get_bootstrap_servers(), *arguments], check=True)
 
 
-def find_candidate_id(directory, source):
-    return run_for_job_ids(write_job(directory / "refused", source | BOUNDED))[1]
+def run_until_id(directory, last_id, *arguments):
+    with RunningJob(directory, *arguments) as job:
+        job.wait_until(lambda: last_id in read_file_ids(directory), f"the id {last_id}")
+        job.stop()
 
 
-def assert_next_job_needs_no_predecessor(driver, directory, source):
-    driver.produce(source["topic"], make_messages([99]))
-    run_job(write_job(directory / "next", source | BOUNDED | {PREDECESSOR: None}))
-    assert read_file_ids(directory / "next") == [99]
+def assert_successor_repeats_no_record(directory, driver, topic):
+    """The stopped job in `directory` has read the ids 0 to 19."""
+    assert read_file_ids(directory) == list(range(20))
+    driver.produce(topic, make_messages([20]))
+    run_until_id(directory, 20, *SUCCESSOR_OPTIONS)
+    assert read_file_ids(directory) == list(range(21))

@@ -7,7 +7,7 @@ import pytest
 from background_process import RunningJob
 from event_jobs import ObservedJob, read_audit
 from kafka_driver import Message
-from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, run_job, write_job
+from kafka_jobs import BOUNDED
 from lockstep_command import run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -73,20 +73,6 @@ def test_an_open_transaction_ends_the_idleness_of_its_table_in_a_union(kafka, dr
         driver.produce(topic.name, [], settings, "commit")
         job.wait_until(lambda: 10 in read_totals(tmp_path, "totals"), "window 10")
     assert read_totals(tmp_path, "totals")[10] == 11
-
-
-def test_a_job_that_starts_at_an_expired_group_offset_commits(kafka, driver, tmp_path):
-    topic = create_topic(driver)
-    driver.commit_offset(f"{topic}-other", topic, 0, 0)  # Creates the cluster's offsets topic.
-    source = get_table_options(kafka, topic) | BOUNDED
-    source |= {"properties.group.id": topic, "scan.startup.mode": None, "properties.auto.offset.reset": "earliest"}
-    source |= {"scan.group-offsets.predecessor": "any"}
-    for first_id in (0, 10, 20):
-        driver.produce(topic, make_messages(range(first_id, first_id + 10)))
-        if first_id == 10:
-            driver.delete_records(topic, 0, 13)
-        run_job(write_job(tmp_path / f"job-{first_id}", source))
-    assert read_file_ids(tmp_path / "job-20") == list(range(20, 30))
 
 
 @pytest.mark.parametrize("node_count", [1, 2])

@@ -53,17 +53,11 @@ void RequestOffsets(BrokerConnection& leader, int32_t replica_id, const std::str
   });
 }
 
-// Requests the offsets of `topic`, or of all topics if it is nullptr.
-GroupOffsets RequestGroupOffsets(KafkaClient& client, const TopicMetadata* topic, const std::string& group_id) {
+GroupOffsets RequestGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id) {
   WireWriter request;
-  request.WriteString(group_id);
-  if (topic == nullptr) {
-    request.WriteInt8(/*null array*/ 0);
-  } else {
-    request.WriteLength(1).WriteString(topic->name).WriteLength(topic->leaders.size());
-    for (int32_t partition = 0; partition < std::ssize(topic->leaders); ++partition) request.WriteInt32(partition);
-    request.EndStruct();
-  }
+  request.WriteString(group_id).WriteLength(1).WriteString(topic.name).WriteLength(topic.leaders.size());
+  for (int32_t partition = 0; partition < std::ssize(topic.leaders); ++partition) request.WriteInt32(partition);
+  request.EndStruct();
   request.WriteInt8(/*wait for pending commits*/ 1).EndStruct();
   const std::string operation = fmt::format("reading the offsets of consumer group '{}'", group_id);
   GroupOffsets offsets;
@@ -112,34 +106,13 @@ std::map<int32_t, int64_t> ListLogEndOffsets(BrokerConnection& leader, const std
 
 std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
                                        std::map<int32_t, std::string>* metadata_by_partition) {
-  GroupOffsets committed = RequestGroupOffsets(client, &topic, group_id);
+  GroupOffsets committed = RequestGroupOffsets(client, topic, group_id);
   OffsetMap offsets;
   for (const auto& [partition, value] : committed[topic.name]) {
     offsets[partition] = value.offset;
     if (value.offset >= 0 && metadata_by_partition != nullptr) (*metadata_by_partition)[partition] = value.metadata;
   }
   return OrderByPartition(offsets, topic);
-}
-
-GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_id) {
-  return RequestGroupOffsets(client, nullptr, group_id);
-}
-
-std::set<std::string> ListGroupIds(KafkaClient& client, const std::string& prefix) {
-  std::set<std::string> group_ids;
-  for (const BrokerAddress& broker : client.ListBrokers()) {
-    client.GetConnection(broker).Call(kListGroupsApi, WireWriter(), [&](WireReader& response) {
-      response.ReadInt32();  // Throttle time.
-      CheckKafkaError(KafkaError{response.ReadInt16()}, "listing the consumer groups");
-      response.ReadStructs([&] {
-        if (std::string group_id = response.ReadString(); group_id.starts_with(prefix)) {
-          group_ids.insert(std::move(group_id));
-        }
-        response.ReadString();  // Protocol type.
-      });
-    });
-  }
-  return group_ids;
 }
 
 void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets,

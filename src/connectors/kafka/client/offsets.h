@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -32,12 +31,6 @@ struct GroupOffset {
   std::string metadata;
 };
 using GroupOffsets = std::map<std::string, std::map<int32_t, GroupOffset>>;  // By topic and partition.
-
-// Returns the committed offsets of all topics.
-GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_id);
-
-// Returns the ids that start with `prefix`, of the groups that the client may describe. Asks every broker.
-std::set<std::string> ListGroupIds(KafkaClient& client, const std::string& prefix);
 
 // Commits without joining the group. The broker refuses that while the group has members.
 // `confirm_ownership` runs between the lookup of the coordinator and the request, and prevents that by throwing.

@@ -22,7 +22,6 @@ inline constexpr KafkaApi kMetadataApi{"Metadata", 3, 12, true, 11};
 inline constexpr KafkaApi kOffsetCommitApi{"OffsetCommit", 8, 8};
 inline constexpr KafkaApi kOffsetFetchApi{"OffsetFetch", 9, 7};
 inline constexpr KafkaApi kFindCoordinatorApi{"FindCoordinator", 10, 3};
-inline constexpr KafkaApi kListGroupsApi{"ListGroups", 16, 2, false};
 inline constexpr KafkaApi kSaslHandshakeApi{"SaslHandshake", 17, 1, false};
 inline constexpr KafkaApi kApiVersionsApi{"ApiVersions", 18, 0, false};
 inline constexpr KafkaApi kCreateTopicsApi{"CreateTopics", 19, 5};

@@ -11,6 +11,10 @@ constexpr uint8_t kDescriptorVersion = 'K';
 
 }  // namespace
 
+bool KafkaPartition::IsKafkaPartition(const PartitionInfo& info) {
+  return info.descriptor.starts_with(static_cast<char>(kDescriptorVersion));
+}
+
 KafkaPartition KafkaPartition::FromInfo(const PartitionInfo& info) {
   ByteReader reader(info.descriptor);
   if (reader.Read<uint8_t>() != kDescriptorVersion) {
@@ -18,17 +22,12 @@ KafkaPartition KafkaPartition::FromInfo(const PartitionInfo& info) {
   }
   KafkaPartition partition{std::string(reader.ReadString()), reader.Read<TopicId>(), reader.Read<int32_t>(),
                            reader.Read<int64_t>(), reader.Read<int64_t>()};
-  partition.has_legacy_start = reader.remaining().empty();
-  if (partition.has_legacy_start) return partition;
+  if (reader.remaining().empty()) return partition;
   partition.generation = reader.Read<int32_t>();
   partition.start_leader_epoch = reader.Read<int32_t>();
   if (reader.remaining().empty()) return partition;
   partition.truncation_count = reader.Read<int32_t>();
   partition.truncation_offset = reader.Read<int64_t>();
-  if (reader.remaining().empty()) return partition;
-  partition.requested_start_offset = reader.Read<int64_t>();
-  if (reader.remaining().empty()) return partition;
-  partition.has_legacy_start = reader.Read<uint8_t>() != 0;
   return partition;
 }
 
@@ -48,11 +47,9 @@ PartitionInfo KafkaPartition::ToInfo() const {
   writer.Write(stop_offset);
   writer.Write(generation);
   writer.Write(start_leader_epoch);
-  if (truncation_count == 0 && requested_start_offset < 0 && !has_legacy_start) return info;
+  if (truncation_count == 0) return info;
   writer.Write(truncation_count);
   writer.Write(truncation_offset);
-  if (requested_start_offset >= 0 || has_legacy_start) writer.Write(requested_start_offset);
-  if (has_legacy_start) writer.Write<uint8_t>(1);
   return info;
 }
 

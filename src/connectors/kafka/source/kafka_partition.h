@@ -24,11 +24,8 @@ struct KafkaPartition {
   // The log after each accepted truncation is a partition of its own. The offset is that of the last truncation.
   int32_t truncation_count = 0;
   int64_t truncation_offset = 0;
-  // The out-of-range offset that 'properties.auto.offset.reset' replaced by `start_offset`, or -1.
-  int64_t requested_start_offset = -1;
-  // Whether a release up to 0.2.0 resolved `start_offset`, so that the job may have committed offsets without its id.
-  bool has_legacy_start = false;
 
+  static bool IsKafkaPartition(const PartitionInfo& info);
   static KafkaPartition FromInfo(const PartitionInfo& info);
   PartitionInfo ToInfo() const;
   KafkaPartition WithStartOffset(int64_t offset) const;

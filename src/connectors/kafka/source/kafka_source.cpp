@@ -51,10 +51,8 @@ class KafkaSource final : public Source {
 
   std::vector<PartitionInfo> ListInheritingPartitions(
       const std::vector<PartitionInfo>& earlier_partitions) const override {
-    std::set<std::string> inherited_topics;
-    for (const PartitionInfo& info : earlier_partitions) inherited_topics.insert(KafkaPartition::FromInfo(info).topic);
     std::vector<PartitionInfo> partitions;
-    RunListing([&](KafkaClient& client) { partitions = lister_.ListPartitions(client, {}, inherited_topics); });
+    RunListing([&](KafkaClient& client) { partitions = lister_.ListPartitions(client, {}, earlier_partitions); });
     return partitions;
   }
 

@@ -4,11 +4,12 @@
 #include <re2/re2.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/message_layout.h"
-#include "connectors/kafka/source/group_ownership.h"
+#include "connectors/kafka/source/group_offsets.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "plan/tombstone_column.h"
 
@@ -107,6 +108,35 @@ void CheckTruncationEntry(KafkaPartition partition, const KafkaSkips& skips) {
                  partition.truncation_offset);
 }
 
+// Returns the start offsets by partition, or std::nullopt unless one of `earlier_partitions` is of `topic`.
+std::optional<std::vector<int64_t>> FindInheritedStarts(const TopicMetadata& topic,
+                                                        const std::vector<PartitionInfo>& earlier_partitions) {
+  std::vector<int64_t> offsets(topic.leaders.size());
+  bool is_inherited = false;
+  for (const PartitionInfo& info : std::views::reverse(earlier_partitions)) {  // A partition's first entry counts.
+    if (info.descriptor.empty()) {
+      is_inherited |= info.name == KafkaPartition{.topic = topic.name}.GetName();
+    } else if (const auto earlier = KafkaPartition::FromInfo(info);
+               earlier.topic == topic.name && earlier.topic_id == topic.id) {
+      is_inherited = true;
+      if (earlier.partition >= std::ssize(offsets))
+        throw TransientError("the brokers do not list partition {}", info.name);
+      offsets[earlier.partition] = earlier.start_offset;
+    }
+  }
+  return is_inherited ? std::optional(offsets) : std::nullopt;
+}
+
+// Kafka does not fence a commit, so Lockstep's offsets may be behind its output. They also lie inside open windows.
+void CheckGroupStart(const CommittedOffsets& committed, const std::string& topic_name) {
+  if (!committed.has_lockstep_offsets) return;
+  throw JobError(
+      "a Lockstep job has committed the offsets of topic '{}' in group '{}', and a start there could repeat records "
+      "or emit partial windows. To continue that job, stop it and name its store with --predecessor; add --trial to "
+      "run beside it. To start independently of it, choose a 'scan.startup.mode' that does not read the group",
+      topic_name, committed.group_id);
+}
+
 }  // namespace
 
 PartitionLister::PartitionLister(OptionReader& options)
@@ -114,7 +144,6 @@ PartitionLister::PartitionLister(OptionReader& options)
       topic_pattern_(options.FindString("topic-pattern")),
       topic_regex_(FindPatternOption(options, "topic-pattern")),
       group_id_(options.FindString("properties.group.id").value_or("")),
-      predecessor_(options.FindString(kPredecessorKey).value_or("")),
       skips_(options) {
   if (topics_.empty() != topic_pattern_.has_value()) {
     options.RefuseOption("topic", "exactly one of 'topic' and 'topic-pattern' is required");
@@ -135,7 +164,7 @@ PartitionLister::PartitionLister(OptionReader& options)
 }
 
 std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client, const std::vector<PartitionInfo>& known,
-                                                           const std::set<std::string>& inherited_topics) const {
+                                                           const std::vector<PartitionInfo>& earlier_partitions) const {
   const ClusterMetadata metadata = FetchTableMetadata(client, known);
   const std::vector<TopicMetadata> topics = FindTopics(metadata);
   // Without a topic the table would end, and fire every open window.
@@ -148,7 +177,7 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client, 
     throw JobError("topic '{}' does not exist{}", topics_.front(), remedy);
   }
   if (known.empty())
-    return AddTruncationSuccessors(ListFirstPartitions(client, topics, inherited_topics), skips_,
+    return AddTruncationSuccessors(ListFirstPartitions(client, topics, earlier_partitions), skips_,
                                    /*is_first_listing=*/true);
   for (const PartitionInfo& info : known) CheckTruncationEntry(KafkaPartition::FromInfo(info), skips_);
   KnownTopics known_topics = CheckKnownPartitions(metadata, known, skips_);
@@ -190,9 +219,9 @@ std::optional<std::string> PartitionLister::FindExistingPartition(KafkaClient& c
   return std::nullopt;
 }
 
-std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(KafkaClient& client,
-                                                                const std::vector<TopicMetadata>& topics,
-                                                                const std::set<std::string>& inherited_topics) const {
+std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(
+    KafkaClient& client, const std::vector<TopicMetadata>& topics,
+    const std::vector<PartitionInfo>& earlier_partitions) const {
   for (const std::string& name : topics_) {
     if (std::ranges::count(topics, name, &TopicMetadata::name) == 0 && !skips_.AllowsDeletion(name)) {
       throw JobError("topic '{}' does not exist", name);
@@ -200,16 +229,14 @@ std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(KafkaClient& cli
   }
   std::vector<PartitionInfo> partitions;
   for (const TopicMetadata& topic : topics) {
-    const std::vector<int64_t> requested_offsets = ResolveOffsets(
-        client, topic, start_, inherited_topics.contains(topic.name) ? std::nullopt : std::optional(predecessor_));
-    std::vector<int64_t> start_offsets = requested_offsets;
-    ResetInvalidOffsets(client, topic, start_offsets);
-    const std::vector<int64_t> stop_offsets = stop_ ? ResolveOffsets(client, topic, *stop_, predecessor_)
+    const auto inherited_starts = FindInheritedStarts(topic, earlier_partitions);
+    std::vector<int64_t> start_offsets =
+        inherited_starts ? *inherited_starts : ResolveOffsets(client, topic, start_, /*is_start=*/true);
+    if (!inherited_starts) ResetInvalidOffsets(client, topic, start_offsets);
+    const std::vector<int64_t> stop_offsets = stop_ ? ResolveOffsets(client, topic, *stop_, /*is_start=*/false)
                                                     : std::vector(start_offsets.size(), KafkaPartition::kNoStopOffset);
     for (int32_t index = 0; index < std::ssize(topic.leaders); ++index) {
       KafkaPartition partition{topic.name, topic.id, index, start_offsets[index], stop_offsets[index]};
-      if (partition.start_offset != requested_offsets[index])
-        partition.requested_start_offset = requested_offsets[index];
       if (partition.start_offset > 0) partition.start_leader_epoch = topic.leaders[index].epoch;
       partitions.push_back(partition.ToInfo());
     }
@@ -265,8 +292,7 @@ void PartitionLister::ResetInvalidOffsets(KafkaClient& client, const TopicMetada
 }
 
 std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const TopicMetadata& topic,
-                                                     const OffsetSelection& selection,
-                                                     const std::optional<std::string>& predecessor) const {
+                                                     const OffsetSelection& selection, bool is_start) const {
   std::vector<int64_t> offsets(topic.leaders.size(), -1);
   std::vector<int64_t> fallback_offsets;
   if (selection.mode == Mode::kTimestamp) {
@@ -279,8 +305,11 @@ std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const 
   // As in Flink, a partition without a specific offset takes the group's.
   const bool has_unlisted_partitions =
       selection.mode == Mode::kSpecific && selection.specific_offsets.size() < offsets.size() && !group_id_.empty();
-  if (selection.mode == Mode::kGroup || has_unlisted_partitions)
-    offsets = FetchCommittedOffsets(client, topic, group_id_, predecessor, fallback_offsets);
+  if (selection.mode == Mode::kGroup || has_unlisted_partitions) {
+    const CommittedOffsets committed = FetchEffectiveOffsets(client, topic, group_id_);
+    if (is_start) CheckGroupStart(committed, topic.name);
+    offsets = committed.offsets;
+  }
   for (const auto& [partition, offset] : selection.specific_offsets) {
     if (partition >= std::ssize(offsets)) throw JobError("topic '{}' has no partition {}", topic.name, partition);
     offsets[partition] = offset;

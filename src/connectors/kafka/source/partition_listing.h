@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -33,27 +32,26 @@ class PartitionLister {
   bool IsBounded() const { return stop_.has_value(); }
 
   // As Source::ListPartitions. Partitions are ordered by topic, as listed or else by name, and then by number.
-  // The caller replaces the start offsets of `inherited_topics`, so those need no predecessor.
+  // `earlier_partitions` are as in Source::ListInheritingPartitions.
   std::vector<PartitionInfo> ListPartitions(KafkaClient& client, const std::vector<PartitionInfo>& known,
-                                            const std::set<std::string>& inherited_topics = {}) const;
+                                            const std::vector<PartitionInfo>& earlier_partitions = {}) const;
 
   // As Source::FindExistingPartition.
   std::optional<std::string> FindExistingPartition(KafkaClient& client, const std::vector<PartitionInfo>& ended) const;
 
  private:
   std::vector<PartitionInfo> ListFirstPartitions(KafkaClient& client, const std::vector<TopicMetadata>& topics,
-                                                 const std::set<std::string>& inherited_topics) const;
+                                                 const std::vector<PartitionInfo>& earlier_partitions) const;
   ClusterMetadata FetchTableMetadata(KafkaClient& client, const std::vector<PartitionInfo>& known) const;
   std::vector<TopicMetadata> FindTopics(const ClusterMetadata& metadata) const;
   void ResetInvalidOffsets(KafkaClient& client, const TopicMetadata& topic, std::vector<int64_t>& offsets) const;
   std::vector<int64_t> ResolveOffsets(KafkaClient& client, const TopicMetadata& topic, const OffsetSelection& selection,
-                                      const std::optional<std::string>& predecessor) const;
+                                      bool is_start) const;
 
   std::vector<std::string> topics_;
   std::optional<std::string> topic_pattern_;
   std::optional<JavaRegex> topic_regex_;
   std::string group_id_;
-  std::string predecessor_;  // See kPredecessorKey.
   KafkaSkips skips_;
   OffsetSelection start_;
   std::optional<OffsetSelection> stop_;
