@@ -245,9 +245,10 @@ void AddToReport(const LogicalNode& node, QueryReport& report) {
 }
 
 void AddToReport(const ReplacedNode& node, QueryReport& report) {
-  const bool is_native =
-      node.mode == ExecutionMode::kNative || (node.has_native_stages && HasOnlyNativeStages(*node.logical));
-  if (report.is_native && !is_native) report = {false, node.fallback_reason};
+  if (node.mode != ExecutionMode::kNative) {
+    if (std::exchange(report.is_native, false)) report.fallback_reason = node.fallback_reason;
+    report.has_reference_operators |= !node.has_native_stages || !HasOnlyNativeStages(*node.logical);
+  }
   for (const ReplacedNode& input : node.inputs) AddToReport(input, report);
 }
 

@@ -134,7 +134,8 @@ struct Pipeline {
 };
 
 struct QueryReport {
-  bool is_native = true;
+  bool is_native = true;  // It has neither a reference operator nor a reference subtree.
+  bool has_reference_operators = false;
   std::string fallback_reason;
   std::string order_sensitivity;  // Why the result depends on the canonical order, or empty.
 };

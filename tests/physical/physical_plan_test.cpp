@@ -187,6 +187,15 @@ TEST(PhysicalPlanTest, FallsBackWhereTheExactWatermarkSequenceMatters) {
   EXPECT_THAT(ExplainPlan(plan), HasSubstr("reference, because the rows of a UNION ALL"));
 }
 
+TEST(PhysicalPlanTest, ReportsAReferenceSubtreeOfNativeJoins) {
+  const PhysicalPlan plan =
+      PlanQueries({"SELECT l.k, b.x FROM (SELECT a.k, a.ts FROM a JOIN b ON a.k = b.k AND a.ts = b.ts) l "
+                   "JOIN b ON l.k = b.k AND l.ts = b.ts"});
+  EXPECT_THAT(ExplainPlan(plan), HasSubstr("reference, because an interval or temporal join over derived rows"));
+  EXPECT_FALSE(plan.query_reports[0].is_native);
+  EXPECT_FALSE(plan.query_reports[0].has_reference_operators);
+}
+
 TEST(PhysicalPlanTest, ReferenceFractionSelectsNodesBySeed) {
   const std::vector<std::string> queries = {MakeTopN("sums", "v"), MakeAggregate("derived", "SUM(x)")};
   EXPECT_THAT(ExplainPlan(PlanQueries(queries, {.reference_fraction = 1})), Not(HasSubstr("native")));

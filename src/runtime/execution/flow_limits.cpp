@@ -35,7 +35,8 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
                                Duration epoch_interval) {
   const size_t budget_bytes = MemoryBudget(options.memory_limit).epochs;
   const size_t row_budget_bytes =
-      budget_bytes / (std::ranges::all_of(plan.query_reports, &QueryReport::is_native) ? 1 : kReferenceExpansion);
+      budget_bytes /
+      (std::ranges::any_of(plan.query_reports, &QueryReport::has_reference_operators) ? kReferenceExpansion : 1);
   const size_t full_epoch_count =
       kMinEpochCount + std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerFullEpoch);
   const bool is_grid = topology.hops.size() > 1;

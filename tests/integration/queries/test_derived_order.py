@@ -99,8 +99,6 @@ NATIVE_QUERIES = {
     "outer_interval_with_own_aggregate": format_outer_interval_join("a", "derived"),
     "interval_of_own_first_rows": format_outer_interval_join("first_rows", "a"),
     "interval_of_two_timers": format_sum(format_window("paired_timers")),
-    "interval_chain": format_sum(format_window("paired_twice")),
-    "outer_interval_of_chain": format_outer_interval_join("b", "paired_twice"),
     "over_first_rows": format_sum(format_window("moving_max")),
     "inexact_over_first_rows": format_sum(format_window("moving_sum")),
     "inexact_over_windows": format_sum(format_window("moving_window_sum")),
@@ -114,6 +112,8 @@ SERIAL_QUERIES = {
     "mixed_union_hop": format_count(format_window("mixed", "HOP", (1, 4))),
     "ordered_union_of_timers": format_sum(format_window("timers")),
     "interval_of_derived": format_sum(format_window("paired_derived")),
+    "interval_chain": format_sum(format_window("paired_twice")),
+    "outer_interval_of_chain": format_outer_interval_join("b", "paired_twice"),
     "join_with_lagging_input": format_count(format_join(format_window("b"), format_window("paired"))),
 }
 
