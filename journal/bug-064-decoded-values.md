@@ -35,3 +35,17 @@ copy the value into an operator, which has always truncated it. The fingerprint 
 
 `tests/integration/formats/test_decoded_values.py`, the case `timestamp_sub_millisecond_nested`, which is recorded from Flink, and `avro_invalid_utf8` in `test_message_formats.py`, which runs Flink.
 All failed before the fix. `test_an_unpaired_surrogate_differs_from_a_question_mark` is expected to fail below a union.
+
+## Later changes
+
+| Difference | State |
+|---|---|
+| A comparison or LIKE sees `?` for a surrogate | `CheckComparedSurrogates` evaluates the expression again over the marked column, as one of `CalcNode::checks`, and fails the job if the results differ. Only orderings, comparisons of two variables and constants with a `?` get a check. Vireo's plan is unchanged; the cost for other queries was not timed. |
+| The order of an Avro file's MAP | MAP_KEYS, MAP_VALUES and ORDINALITY are refused where they show it. This rule and its rewrite were not run against Flink. A copy and a plain UNNEST are ordinary use, so they stay, as a stated limit. |
+| A field name with 0xFF | No change was needed. Flink reads `"\xffid"` as `id`; Lockstep calls the record malformed, so it fails the job or is audited. |
+| `\b`, time zones and Unicode data | Stated as limits. Pinning the JDK's time zones was not attempted. |
+
+Rejected: failing every record with a surrogate in a compared column. A truncated emoji is common input, and nearly never changes a comparison.
+
+Wrong guess: that a further scan column changes no fingerprint. It does below an UNNEST or a window function, whose fingerprints cover all input columns; one of 2,306 recorded jobs lost its state.
+There, below a stateful operator, no check is added. That is still open, as are REGEXP, whose engine needs valid UTF-8, GREATEST, and two variables above an UNNEST, where the check failed two recorded cases that are correct.

@@ -36,3 +36,8 @@ Loops over integers remain quadratic for sinks with a destination id (`FindDesti
 `test_planning_needs_bounded_memory` and `test_a_string_of_gigabytes_fails_the_job` fail without the fixes.
 `test_job_with_many_sinks_does_not_depose_the_leader` fails at commit 6cdd2df. It passed in five of seven runs with the fixes, at load averages of 80 or more on 32 cores, and so keeps its mark.
 The two failures were not profiled.
+
+## Closed by a limit
+
+A job with a new or edited query may have 5,000 sinks, and the cluster test now runs that many, without its mark. The quadratic loops over integers remain, so a larger stored job can still depose
+a leader on an overloaded machine. It is warned at each start.

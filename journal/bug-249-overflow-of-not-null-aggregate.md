@@ -36,3 +36,5 @@ Still open: COALESCE or a test for NULL of such a call inside a join condition t
 
 The cases `not_null_aggregate_decimal_overflow` and `not_null_overflow_values`, `test_a_decimal_overflow_of_a_not_null_aggregate_fails_the_job`, and the `overflow_*` queries of
 `test_undetermined_values.py` fail without the fix. They replace the cases that expected Flink's placeholders. `not_null_overflow_in_join_condition` in `tests/open_bug_cases` shows the rest.
+
+**Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).

@@ -19,3 +19,5 @@ a union or CASE converts to FLOAT, integer literals in a union, and the text of 
 
 **Test.** The case `float_constants_in_strings_and_aggregates` failed before. `float_constants_of_eight_digits` in `tests/open_bug_cases` shows the rest.
 The cases `float_constant_beside_double` and `float_constants_parsed_from_strings` failed before `ReduceParsedLiteral`.
+
+**Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).

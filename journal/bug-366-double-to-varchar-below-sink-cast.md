@@ -21,3 +21,5 @@ its mark, because Flink replaces it first.
 fails the job where Flink wraps around.
 
 **Test.** The cases `double_to_varchar_below_sink_cast` and `double_to_varchar_below_other_casts` failed before. `double_to_varchar_in_simplified_case` in `tests/open_bug_cases` shows the rest.
+
+**Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).

@@ -20,3 +20,5 @@ job keeps its state. A refusal would have stopped jobs of 0.2.0. Cost: below ano
 NOT NULL for every guard was rejected, because ordinary filters with OR would then fail.
 
 `NULLIF(deviation, 0) IS NULL` is TRUE for Flink's FALSE, as in 0.2.0: `null_test_of_nullif_of_sample_variance`.
+
+**Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).

@@ -21,3 +21,5 @@ the job, as in 0.2.0; Flink drops every row.
 
 **Failed attempt.** Omitting the guard for a nullable operand gave Flink's rows for nullable columns. But the logical plan has lost the NOT NULL of a source
 column, so failures became wrong rows for those. The binder would have to record it in the comparison.
+
+**Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).

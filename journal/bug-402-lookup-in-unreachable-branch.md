@@ -9,3 +9,5 @@ Found by the tester of the last fixes. It is a regression of the fix of bug 390;
 **Open.** No fix was attempted. The fix of bug 390 stays, because that bug gave wrong rows silently.
 
 **Test.** The case `lookup_in_unreachable_branch`.
+
+**Closed as a documented refusal.** It is safe and names a rewrite, which `lookup_in_unreachable_branch_rewritten` runs against Flink. Accepting the query needs more of the optimizer's model.

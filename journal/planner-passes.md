@@ -11,3 +11,5 @@ and after each pass, and a violation names the pass. The planner's tests, the SQ
 | Two lists of pure functions, for relations and for operators | Rejected: nine passes read the sink, the settings or the bound relation, and the order of validations decides which error a query gets. |
 | One list over one state | Chosen. Adapters show whether a rewrite changes the identity (`RewriteBothRoots`) or only execution (`RewriteRoot`). |
 | Verify in every build | Rejected without a measurement: it walks each query once for each pass, and a false assertion would stop a stored job. |
+
+**Result.** All 2,306 recorded plans were unchanged and passed. The first new pass, `CheckComparedSurrogates`, left a Calc above a Calc in some of them, and the assertion named it.

@@ -19,7 +19,9 @@ void AddExplainCommand(CLI::App& app) {
   command->footer("Example:\n  lockstep explain job.sql");
   command->callback([arguments] {
     const PlannerOptions options{.reference_fraction = arguments->operators == "reference" ? 1.0 : 0.0};
-    fmt::print("{}", ExplainPlan(PlanJobFile(LoadJobFile(arguments->job_path), options)));
+    const JobFile job = LoadJobFile(arguments->job_path);
+    EnforceRefusals(job);
+    fmt::print("{}", ExplainPlan(PlanJobFile(job, options)));
   });
 }
 

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <system_error>
 
+#include "plan/refusals.h"
 #include "sql/compile_job.h"
 #include "sql/error_report.h"
 #include "sql/plan_limits.h"
@@ -34,6 +35,10 @@ JobFile LoadJobFile(const std::filesystem::path& path) {
     throw QuoteJobFile(job, error);
   }
   return job;
+}
+
+void EnforceRefusals(const JobFile& job) {
+  for (const Query& query : job.plan.queries) QuoteLocatedErrors(job, [&] { EnforceRefusals(query); });
 }
 
 }  // namespace lockstep

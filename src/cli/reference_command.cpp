@@ -143,6 +143,7 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
 
 void RunReferenceCommand(const ReferenceArguments& arguments) {
   JobFile job = LoadJobFile(arguments.job_path);
+  if (arguments.store.empty()) EnforceRefusals(job);
   ReferenceOptions options{.query_indexes = arguments.queries.SelectFrom(job.plan),
                            .ends_at_stop = arguments.ends_at_stop,
                            .thread_count = arguments.queries.thread_count};

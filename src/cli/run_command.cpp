@@ -191,14 +191,17 @@ void RunJob(const RunArguments& arguments) {
   const std::shared_ptr<const PhysicalPlan> plan = plan_provider(spec);
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
-  if (arguments.job.is_dry_run) return fmt::print("{}", FormatDryRunReport(PreviewAdmission(*store, spec, *plan)));
+  if (arguments.job.is_dry_run) {
+    const auto preview_admission = [&] { return PreviewAdmission(*store, spec, *plan); };
+    return fmt::print("{}", FormatDryRunReport(QuoteLocatedErrors(job, preview_admission)));
+  }
   RetryStoreCall([&] { CheckPartServers(*store); }, WaitForStore);
   // A directory's creates are hard links, which every supported file system makes atomic.
   if (arguments.node.store.starts_with("s3://")) RetryStoreCall([&] { VerifyAtomicCreate(*store); }, WaitForStore);
   if (configuration.api) CheckApiCanStart(*configuration.api);
   std::mt19937_64 random(CreateRandomSeed());
-  const proto::LogEntry entry =
-      TakeOverStore(*CreateRetryingStore(store, WaitForStore), spec, *plan, random, PrintChanges);
+  const proto::LogEntry entry = QuoteLocatedErrors(
+      job, [&] { return TakeOverStore(*CreateRetryingStore(store, WaitForStore), spec, *plan, random, PrintChanges); });
 
   ResourceUsage child_usage;
   if (IsJobActive(entry.jobs(0))) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "common/refusal.h"
 #include "types/data_type.h"
 #include "types/time_zone.h"
 #include "types/type_constraints.h"
@@ -69,6 +70,9 @@ struct Expression {
   // Flink casts this value to its type with this length, and may merge that cast with one behind a column.
   std::optional<DeclaredLength> pending_cast_length;
   size_t node_count = 1;
+  // Of the written call or cast that it was bound from, also if that was folded. Only the planner may depend on it.
+  SqlLocation call_location;
+  std::shared_ptr<const Refusal> refusal;  // For Query::refusals, or nullptr. Only the planner may depend on it.
 };
 
 // `is_serialized` is true for a column that has passed through an exchange or through state.

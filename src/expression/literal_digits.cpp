@@ -141,6 +141,12 @@ ExpressionPtr ReduceLiteral(const ExpressionPtr& literal) {
   return result;
 }
 
+bool LosesFloatDigits(const Expression& value) {
+  if (!value.type.IsNumeric() || value.literal.IsNull()) return false;
+  const ExpressionPtr converted = MakeCast(MakeLiteral(value.literal, value.type), {TypeKind::kFloat});
+  return CompareKeys(ReduceLiteral(converted)->literal, converted->literal) != 0;
+}
+
 void UnifyRoundedBounds(FunctionCall& connective) {
   if (std::ranges::none_of(connective.arguments, HasRoundedBound)) return;
   std::map<std::string, std::vector<ExpressionPtr*>> terms_by_value;

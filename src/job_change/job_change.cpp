@@ -8,6 +8,7 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "job_change/query_change.h"
+#include "job_change/refused_queries.h"
 #include "job_change/sink_change.h"
 #include "job_change/source_starts.h"
 #include "plan/result_bounds.h"
@@ -253,6 +254,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
     proto::Manifest previous = std::exchange(manifest, {});
     manifest.mutable_first_listings()->Swap(previous.mutable_first_listings());
     *manifest.mutable_identity() = ComputePlanIdentity(plan);
+    EnforceRefusalsOfChangedQueries(plan.logical_plan, manifest.identity(), /*saved=*/{});
     *manifest.mutable_spec() = spec;
     RecordStateNames(plan, *manifest.mutable_spec());
     AssignSourceStarts(plan, manifest);
@@ -272,6 +274,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   proto::Manifest before_change;
   CopyJobFields(manifest, before_change);
   const bool is_migrated = MigrateIdentity(plan, manifest);
+  EnforceRefusalsOfChangedQueries(plan.logical_plan, identity, manifest.identity());
   CheckRelativePaths(manifest.spec(), spec, plan);
   CheckFixedOptions(plan, manifest);
   const std::set<std::string> abandoned_sinks = ListAbandonedSinks(manifest.identity(), identity);

@@ -56,8 +56,8 @@ LogicalNodePtr HoistWindowConditions(const LogicalNode& node) {
   const LogicalNodePtr source = AbsorbWindowAssignment(input, std::move(columns), node.location);
   if (!source) return nullptr;
   aggregate.window = {aggregate.window.spec};
-  return FilterOutput(ReplaceKeyAverages(GuardResultOverflows(std::make_shared<LogicalNode>(
-                          LogicalNode{aggregate, {PushFieldAccess(source)}, node.schema, node.location}))),
+  return FilterOutput(CheckComparedSurrogates(ReplaceKeyAverages(GuardResultOverflows(std::make_shared<LogicalNode>(
+                          LogicalNode{aggregate, {PushFieldAccess(source)}, node.schema, node.location})))),
                       CombineOperands(window_conditions, "AND"));
 }
 

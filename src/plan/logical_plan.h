@@ -219,6 +219,7 @@ struct Query {
   // The key of an upsert sink, if several windows write one key and so must be published in their order. Else empty.
   std::set<int> ordered_key_columns;
   bool has_hoisted_conditions = false;  // QueryStart::hoisted_conditions have been applied to `root`.
+  std::vector<Refusal> refusals;        // See plan/refusals.h. Neither execution nor any fingerprint depends on them.
 
   bool NeedsOrderedPublication() const { return !ordered_key_columns.empty(); }
 };

@@ -60,7 +60,10 @@ class NodePrinter {
       if (!is_signature_) std::erase(field.name, '`');
       return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
     };
-    std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(scan.fields, format_field));
+    std::vector<FieldPath> fields = scan.fields;
+    // Below a stateful operator, only CalcNode::checks read marked fields.
+    if (is_signature_) std::erase_if(fields, [](const FieldPath& path) { return path.back() == kSurrogateMarker; });
+    std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(fields, format_field));
     if (start_checkpoint_id_ != 0) text += fmt::format(" since checkpoint {}", start_checkpoint_id_);
     if (!is_signature_ || scan.table->watermark == nullptr) return text;
     std::vector<FieldPath> paths;

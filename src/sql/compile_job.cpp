@@ -3,12 +3,27 @@
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/plan_limits.h"
 #include "sql/planner/passes.h"
 #include "sql/planner/rewrites.h"
 #include "sql/settings.h"
 
 namespace lockstep {
 namespace {
+
+// Every query gets the refusal, since any of them can be the one that an edit adds.
+void LimitSinkCount(std::vector<Query>& queries) {
+  std::set<int> sink_indexes;
+  const auto excess = std::ranges::find_if(queries, [&](const Query& query) {
+    sink_indexes.insert(query.sink->table_index);
+    return sink_indexes.size() > kMaxSinkCount;
+  });
+  if (excess == queries.end()) return;
+  const Refusal refusal{
+      excess->location,
+      fmt::format("the job exceeds the limit of {} sinks; divide it into several jobs", kMaxSinkCount)};
+  for (Query& query : queries) query.refusals.push_back(refusal);
+}
 
 class JobCompiler {
  public:
@@ -39,11 +54,14 @@ class JobCompiler {
              /*is_check_in_identity=*/true);
   }
 
-  void operator()(const SetStatement& /*statement*/) {}
+  void operator()(const SetStatement& statement) {
+    current_settings_[statement.key.text] = {statement.value.value_or(""), statement.key.location};
+  }
 
   LogicalPlan FinishPlan() {
     if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement");
     ShareChecks(queries_);
+    LimitSinkCount(queries_);
     return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }
 
@@ -51,9 +69,12 @@ class JobCompiler {
   void AddQuery(const SinkInput& input, const BoundTable& sink, SqlLocation location, bool is_check_in_identity) {
     queries_.push_back(PlanQuery({input, sink, location, is_check_in_identity, settings_, window_end_bounds_, options_,
                                   [&](int64_t size) { catalog_.ChargeSize(size, location); }}));
+    Query& query = queries_.back();
+    std::ranges::move(FindSettingRefusals(current_settings_, *query.root), std::back_inserter(query.refusals));
   }
 
   OptionMap settings_;
+  OptionMap current_settings_;  // Of the SET statements so far, which Flink applies to the next INSERT.
   WindowEndBounds window_end_bounds_;
   Catalog catalog_;
   const CompileOptions& options_;

@@ -21,6 +21,7 @@ struct CompileOptions {
 };
 
 // Parses and binds a job's SQL text. Throws PlanError, with a location, for anything unsupported.
+// The caller must enforce Query::refusals for each query that is not stored (plan/refusals.h).
 // Connector and format options are validated later, by connectors/connector.h.
 LogicalPlan CompileJob(std::string_view sql, const CompileOptions& options = {});
 

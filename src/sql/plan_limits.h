@@ -23,6 +23,9 @@ inline constexpr int kMaxPlanDepth = 300;
 inline constexpr int64_t kMaxQuerySize = 200'000;
 inline constexpr int64_t kMaxJobSize = 5'000'000;
 
+// Beyond it, the leader's work for each sink can outlast its lease.
+inline constexpr size_t kMaxSinkCount = 5000;
+
 inline constexpr int64_t kMaxTypeSize = 10'000;  // The fields of one type, at all levels.
 inline constexpr size_t kMaxColumnCount = 4096;
 inline constexpr size_t kMaxGroupingSetCount = 256;

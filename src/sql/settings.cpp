@@ -97,6 +97,26 @@ bool SharesPanesInSkippedHour(const WindowSpec& window) {
   return get_offset(1) != get_offset(7);
 }
 
+// Mini-batch thins out the watermarks of every operator that is not at or below a legacy group window. It also replaces
+// the operators that deduplicate without a window.
+bool DependsOnMiniBatch(const LogicalNode& node, bool has_all_watermarks) {
+  const auto& operation = node.operation;
+  const auto* join = std::get_if<TemporalJoinNode>(&operation);
+  if (std::holds_alternative<DeduplicateNode>(operation) ||
+      (join != nullptr && join->version_rule != VersionRule::kEveryRow))
+    return true;
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&operation);
+  has_all_watermarks |= aggregate != nullptr && aggregate->window.spec.is_legacy;
+  const auto* assign = std::get_if<WindowAssignNode>(&operation);
+  const bool ignores_watermarks = node.inputs.empty() || std::holds_alternative<CalcNode>(operation) ||
+                                  std::holds_alternative<UnionNode>(operation) ||
+                                  std::holds_alternative<UnnestNode>(operation) ||
+                                  (assign != nullptr && assign->window.kind != WindowKind::kSession);
+  return (!ignores_watermarks && !has_all_watermarks) ||
+         std::ranges::any_of(
+             node.inputs, [&](const LogicalNodePtr& input) { return DependsOnMiniBatch(*input, has_all_watermarks); });
+}
+
 }  // namespace
 
 WindowEndBounds ReadWindowEndBounds(const OptionMap& settings) {
@@ -189,6 +209,23 @@ void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root) 
                     kStateRetentionKey, over != nullptr ? "OVER aggregate" : "temporal join");
   }
   for (const LogicalNodePtr& input : root.inputs) ValidateStateRetention(settings, *input);
+}
+
+std::vector<Refusal> FindSettingRefusals(const OptionMap& settings, const LogicalNode& root) {
+  std::vector<Refusal> refusals;
+  const auto refuse_value = [&](const std::string& key, const char* value, std::string_view effect) {
+    if (!absl::EqualsIgnoreCase(GetSetting(settings, key), value)) return;
+    refusals.push_back(
+        {settings.at(key).location,
+         fmt::format("with '{}' = '{}', Flink {}; remove the setting to get the rows that Flink computes without it",
+                     key, value, effect)});
+  };
+  if (DependsOnMiniBatch(root, /*has_all_watermarks=*/false))
+    refuse_value("table.exec.mini-batch.enabled", "true", "drops other late rows and deduplicates in another order");
+  for (const char* key : {"pipeline.operator-chaining.enabled", "pipeline.operator-chaining"})
+    refuse_value(key, "false", "serializes every row, which truncates timestamps and changes the order of strings");
+  refuse_value("table.optimizer.sql2rel.project-merge.enabled", "true", "rounds other literals");
+  return refusals;
 }
 
 }  // namespace lockstep

@@ -25,6 +25,9 @@ void ValidateLegacyHops(const OptionMap& settings, const LogicalNode& root);
 // Refuses a state retention time for an operator whose results it would change.
 void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root);
 
+// Returns a refusal for each of `settings` with which Flink can compute other rows for the query with `root`.
+std::vector<Refusal> FindSettingRefusals(const OptionMap& settings, const LogicalNode& root);
+
 // Throws PlanError for a bound that is not a timestamp.
 WindowEndBounds ReadWindowEndBounds(const OptionMap& settings);
 

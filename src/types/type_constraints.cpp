@@ -16,7 +16,8 @@ TypeConstraints FindCommonConstraints(const TypeConstraints& left, const TypeCon
                          .length = left.length == right.length
                                        ? left.length
                                        : DeclaredLength{std::max(left.length.max_length, right.length.max_length)},
-                         .is_length_enforced = left.is_length_enforced && right.is_length_enforced};
+                         .is_length_enforced = left.is_length_enforced && right.is_length_enforced,
+                         .possible_number_text = std::max(left.possible_number_text, right.possible_number_text)};
   for (size_t index = 0; index < std::max(left.fields.size(), right.fields.size()); ++index) {
     common.fields.push_back(FindCommonConstraints(left.GetField(index), right.GetField(index)));
   }

@@ -22,6 +22,9 @@ struct DeclaredLength {
   bool operator==(const DeclaredLength& other) const = default;
 };
 
+// The type of the number that a CAST has converted to a string. A FLOAT's text differs from it in more casts.
+enum class NumberText : unsigned char { kNone, kDouble, kFloat };
+
 // The parts of Flink's type that DataType lacks. No fingerprint covers them, so they must not reach a kernel: the
 // binder expresses each effect on a value as a call.
 struct TypeConstraints {
@@ -31,7 +34,8 @@ struct TypeConstraints {
   bool is_untyped_null = false;
   // The length before a widening cast, which Flink removes below another cast.
   std::optional<DeclaredLength> operand_length;
-  bool is_number_text = false;          // It is the cast of a FLOAT or DOUBLE, which a later cast can reach.
+  bool is_number_text = false;  // It is the cast of a FLOAT or DOUBLE, which a later cast can reach.
+  NumberText possible_number_text = NumberText::kNone;  // Also if Flink must simplify more to reach that cast.
   std::vector<TypeConstraints> fields;  // In the order of DataType::fields, or empty if no field has a constraint.
 
   TypeConstraints GetField(size_t index) const { return index < fields.size() ? fields[index] : TypeConstraints{}; }

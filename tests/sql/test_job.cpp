@@ -7,6 +7,7 @@
 #include <fstream>
 #include <set>
 
+#include "plan/refusals.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -56,7 +57,7 @@ void ExpectRefusal(std::string marked_sql, const std::string& expected_text) {
   marked_sql.erase(offset, 1);
   const std::string prefix = marked_sql.substr(0, offset);
   try {
-    CompileJob(marked_sql, {.verifies_passes = true});
+    for (const Query& query : CompileJob(marked_sql, {.verifies_passes = true}).queries) EnforceRefusals(query);
     ADD_FAILURE() << "the job was accepted";
   } catch (const PlanError& error) {
     EXPECT_THAT(error.what(), testing::HasSubstr(expected_text));

@@ -33,6 +33,11 @@ REASONS = {
     "to 7 digits": "FLOAT constant of over 7 digits in a column",
     "decides a CASE": "constant CASE in a JSON constructor",
     "legacy HOP loses rows": "legacy HOP in a zone that skips an hour",
+    "exceeds its operand's type": "candidate of IN beyond a DECIMAL's precision",
+    "may omit the cast of a FLOAT or DOUBLE": "text of a number below another cast",
+    "sign of this constant -0.0": "text of a parsed -0.0",
+    "NOT NULL DECIMAL that can overflow": "overflow in a join condition",
+    "condition on a window bound is constant": "constant test of a window bound in an aggregate",
 }
 
 

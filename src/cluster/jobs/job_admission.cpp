@@ -18,6 +18,7 @@
 #include "job_change/due_results.h"
 #include "job_change/job_change.h"
 #include "job_change/ordered_results.h"
+#include "plan/refusals.h"
 
 namespace lockstep {
 namespace {
@@ -195,6 +196,8 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manif
   record.set_admission_id(ComputeChecksum(manifest_key));
   record.clear_error();
   handover.RetirePredecessor(store, record);
+  const std::string refusals = DescribeRefusals(plan.logical_plan);
+  warning += (warning.empty() || refusals.empty() ? "" : "\n") + refusals;
   return {record, changes, warning};
 }
 
@@ -273,7 +276,10 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
     return ApplyJobToManifest(spec, renumbered_plan ? *renumbered_plan : plan, /*is_drained=*/true,
                               /*has_failed=*/false, read_audit, manifest);
   }
-  if (spec.savepoint_location().empty()) return {};
+  if (spec.savepoint_location().empty()) {
+    for (const Query& query : plan.logical_plan.queries) EnforceRefusals(query);
+    return {};
+  }
   proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
   return ApplyJobToSavepoint(spec, plan, savepoint);
 }

@@ -26,21 +26,6 @@ void RecastDecimalCandidates(Expressions& arguments) {
   }
 }
 
-bool ConvertsInPlanner(const std::string& function_name) {
-  static const std::set<std::string_view> kNames = {"=", "<>", "CASE", "COALESCE", "IFNULL", "IN", "MAP", "NULLIF"};
-  return kNames.contains(function_name) || function_name.starts_with("ARRAY");
-}
-
-// Returns the literal that `filter` equates with `column`, or nullptr.
-ExpressionPtr FindEqualLiteral(const FilterRelation& filter, int column) {
-  for (const ExpressionPtr& conjunct : filter.conjuncts) {
-    const Expressions& operands = conjunct->arguments;
-    if (conjunct->function_name == "=" && operands[0]->column_index == column && IsLiteral(*operands[1]))
-      return operands[1];
-  }
-  return nullptr;
-}
-
 // Returns the constant of `column` for each input of a union, or nullptr for an input in which it varies.
 Expressions ListColumnConstants(const Relation& relation, int column) {
   if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
@@ -261,6 +246,20 @@ Expressions RoundCastLiterals(const SyntaxExpression& call, Expressions argument
     std::ranges::transform(arguments, arguments.begin(), RemoveOriginalLiteral);
   }
   return arguments;
+}
+
+bool ConvertsInPlanner(const std::string& function_name) {
+  static const std::set<std::string_view> kNames = {"=", "<>", "CASE", "COALESCE", "IFNULL", "IN", "MAP", "NULLIF"};
+  return kNames.contains(function_name) || function_name.starts_with("ARRAY");
+}
+
+ExpressionPtr FindEqualLiteral(const FilterRelation& filter, int column) {
+  for (const ExpressionPtr& conjunct : filter.conjuncts) {
+    const Expressions& operands = conjunct->arguments;
+    if (conjunct->function_name == "=" && operands[0]->column_index == column && IsLiteral(*operands[1]))
+      return operands[1];
+  }
+  return nullptr;
 }
 
 }  // namespace lockstep

@@ -37,4 +37,10 @@ Expressions RoundCastLiterals(const SyntaxExpression& call, Expressions argument
 // unchanged.
 ExpressionPtr ReduceComputedFloat(const ExpressionPtr& value);
 
+// Whether Flink's planner, and not its generated code, converts the arguments of this function.
+bool ConvertsInPlanner(const std::string& function_name);
+
+// Returns the literal that `filter` equates with `column`, or nullptr.
+ExpressionPtr FindEqualLiteral(const FilterRelation& filter, int column);
+
 }  // namespace lockstep

@@ -161,6 +161,10 @@ TypeConstraints InferCastConstraints(const SyntaxExpression& cast, const Express
   if (is_omitted && cast.function_name == "CAST") constraints.operand_length = source.GetCastSourceLength();
   constraints.is_number_text = cast.function_name == "CAST" && cast.cast_type.type.kind == TypeKind::kString &&
                                (argument.type.IsFloatingPoint() || source.MergesWithCast(constraints.length));
+  if (cast.cast_type.type.kind == TypeKind::kString) constraints.possible_number_text = source.possible_number_text;
+  if (constraints.is_number_text && argument.type.IsFloatingPoint())
+    constraints.possible_number_text =
+        argument.type.kind == TypeKind::kFloat ? NumberText::kFloat : NumberText::kDouble;
   return constraints;
 }
 
@@ -168,6 +172,7 @@ TypeConstraints InferAggregateConstraints(const AggregateTerm& term, bool may_be
   using enum AggregateFunction;
   if (term.function == kCount || term.function == kSumZero) return {.is_not_null = true};
   TypeConstraints constraints = MergeArguments({term.argument});
+  constraints.possible_number_text = NumberText::kNone;
   if (term.array_form != ArrayForm::kNone) return {.is_not_null = constraints.is_not_null, .fields = {constraints}};
   if (term.function == kListAgg) {
     constraints.is_length_enforced = false;

@@ -8,6 +8,7 @@
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/cast_literals.h"
 #include "sql/binder/constraint_inference.h"
+#include "sql/binder/doubtful_casts.h"
 #include "sql/binder/length_cast.h"
 #include "sql/binder/window_binder.h"
 #include "sql/relation/number_text_casts.h"
@@ -142,6 +143,7 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
     auto result = std::make_shared<Expression>(*call);
     result->constraints = std::move(constraints);
     result->original_literal = nullptr;
+    result->call_location = syntax.location;
     if (const UndeclaredNull::Cause cause = FindUndeclaredNullCause(name, arguments);
         cause != UndeclaredNull::Cause::kNone && result->literal.IsNull()) {
       result->undeclared_null = {.cause = cause, .location = syntax.location};
@@ -235,18 +237,20 @@ ExpressionPtr ExpressionBinder::BindCast(const SyntaxExpression& syntax) const {
   auto result = std::make_shared<Expression>(*cast);
   result->constraints = InferCastConstraints(syntax, *argument);
   result->is_identity_cast |= is_identity_cast;
+  result->call_location = syntax.location;
   // Flink negates a comparison of NOT NULL operands, which changes its result for NaN.
   if (syntax.function_name == "TRY_CAST" && result->type.IsFloatingPoint()) result->is_not_null = false;
   result->original_literal = FindOriginalLiteral(syntax, argument, *result);
   const bool parses_literal = result->original_literal && result->original_literal->type.kind == TypeKind::kString;
-  return parses_literal ? ReduceParsedLiteral(result) : result;
+  return AttachCastRefusal(syntax, argument, parses_literal ? ReduceParsedLiteral(result) : result);
 }
 
 ExpressionPtr ExpressionBinder::BindCall(const SyntaxExpression& syntax) const {
   RefuseUnrepeatableCall(syntax);
   RefuseMisplacedCall(syntax);
-  const Expressions arguments = BindAll(syntax.arguments);
-  return KeepBoundDigits(ResolveCall(syntax, RoundCastLiterals(syntax, arguments), time_zone_), arguments);
+  const Expressions arguments = AcceptNumberTexts(syntax, BindAll(syntax.arguments));
+  const ExpressionPtr call = ResolveCall(syntax, RoundCastLiterals(syntax, arguments), time_zone_);
+  return AttachCallRefusal(syntax, arguments, KeepBoundDigits(call, arguments));
 }
 
 ExpressionPtr BindField(const ExpressionPtr& row, const SyntaxName& field) {

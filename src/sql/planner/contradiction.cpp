@@ -184,4 +184,12 @@ bool HasNormalizedContradiction(const Expressions& conjuncts, const RelationColu
   return HasContradiction(conjuncts) || FindContradiction(normalized, /*needs_negation=*/true);
 }
 
+bool CoversAllValues(const Expressions& disjuncts) {
+  Expressions negations;
+  for (const ExpressionPtr& disjunct : disjuncts) {
+    if (IsComparison(*disjunct)) negations.push_back(MakeCall("NOT", {disjunct}, disjunct->time_zone));
+  }
+  return HasContradiction(negations);
+}
+
 }  // namespace lockstep

@@ -16,4 +16,7 @@ bool HasContradiction(const Expressions& conjuncts);
 // Also includes the contradictions that Flink finds after NormalizeCondition over `columns`.
 bool HasNormalizedContradiction(const Expressions& conjuncts, const RelationColumns& columns);
 
+// Whether two comparisons among `disjuncts` together accept every value of their operand other than NULL.
+bool CoversAllValues(const Expressions& disjuncts);
+
 }  // namespace lockstep

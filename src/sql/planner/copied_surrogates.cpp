@@ -4,6 +4,7 @@
 #include "plan/surrogate_marker.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/rewrites.h"
+#include "sql/relation/predicate_simplification.h"
 
 // Flink holds a string from JSON as a Java object, with any unpaired surrogate, until it is serialized or a function
 // computes on its bytes. So the scan outputs a second, marked column for the expressions that only copy the string.
@@ -71,8 +72,10 @@ LogicalNodePtr MarkProjections(LogicalNode node, size_t begin, size_t end) {
   }
   std::vector<std::string> names;
   for (const Field& field : node.schema) names.push_back(field.name);
-  return MakeCalc(AppendMarkedColumns(node.inputs[0], marked_columns), calc.filter, calc.projections, names,
-                  node.location);
+  node.inputs[0] = AppendMarkedColumns(node.inputs[0], marked_columns);
+  // MakeCalc would drop the checks.
+  if (!calc.checks.empty()) return std::make_shared<LogicalNode>(std::move(node));
+  return MakeCalc(node.inputs[0], calc.filter, calc.projections, names, node.location);
 }
 
 // The window columns follow the input's, so a Calc moves the marked columns behind them.
@@ -150,32 +153,37 @@ bool IsDecodedField(const Expression& value, const LogicalNode& input) {
   return IsDecodedField(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0]);
 }
 
+bool HasQuestionMark(const ExpressionPtr& operand) {
+  const auto* text = std::get_if<std::string>(&operand->literal.data);
+  return text != nullptr && text->find('?') != std::string::npos;
+}
+
+bool IsEquality(const Expression& call) {
+  const std::string& name = call.function_name;
+  return name == "=" || name == "<>" || name == "IN" || name.ends_with(" DISTINCT FROM");
+}
+
 // Whether `call` is an equality of strings that would take a surrogate for a '?'. A computed column can lose its marks,
 // and would then differ from an identical field.
 bool ConfusesSurrogates(const Expression& call, const LogicalNode& input) {
   const auto is_field = [&](const ExpressionPtr& operand) { return IsDecodedField(*operand, input); };
-  const auto has_question_mark = [](const ExpressionPtr& operand) {
-    const auto* text = std::get_if<std::string>(&operand->literal.data);
-    return text != nullptr && text->find('?') != std::string::npos;
-  };
-  const std::string& name = call.function_name;
-  const bool is_equality = name == "=" || name == "<>" || name == "IN" || name.ends_with(" DISTINCT FROM");
-  if (!is_equality || call.arguments[0]->type.kind != TypeKind::kString) return false;
+  if (!IsEquality(call) || call.arguments[0]->type.kind != TypeKind::kString) return false;
   Expressions variables = call.arguments;
   const size_t literal_count =
       std::erase_if(variables, [](const ExpressionPtr& operand) { return IsLiteral(*operand); });
-  if (literal_count > 0 && std::ranges::none_of(call.arguments, has_question_mark)) return false;
+  if (literal_count > 0 && std::ranges::none_of(call.arguments, HasQuestionMark)) return false;
   return variables.size() == 1 ? !MayLoseSurrogates(*variables[0], input) : std::ranges::all_of(variables, is_field);
 }
 
-// See ReferToMarkedColumns.
-ExpressionPtr MarkComparedColumns(const ExpressionPtr& expression, const LogicalNode& input,
-                                  std::vector<int>& marked_columns) {
+// Marks the operands of each call that satisfies `kNeedsMarks`. See ReferToMarkedColumns.
+template <CallPredicate kNeedsMarks>
+ExpressionPtr MarkOperands(const ExpressionPtr& expression, const LogicalNode& input,
+                           std::vector<int>& marked_columns) {
   auto copy = std::make_shared<Expression>(*expression);
-  const bool needs_marks = ConfusesSurrogates(*expression, input);
+  const bool needs_marks = kNeedsMarks(*expression, input);
   for (ExpressionPtr& argument : copy->arguments) {
     argument = needs_marks ? ReferToMarkedColumns(argument, input.schema.size(), marked_columns)
-                           : MarkComparedColumns(argument, input, marked_columns);
+                           : MarkOperands<kNeedsMarks>(argument, input, marked_columns);
   }
   return copy;
 }
@@ -245,8 +253,72 @@ ExpressionPtr ReplaceVarcharCasts(const ExpressionPtr& expression, const Logical
   return copy;
 }
 
+// Whether `call` compares strings that are not marked, in a way that can tell a surrogate from a '?'.
+bool MayConfuseSurrogates(const Expression& call, const LogicalNode& input) {
+  const std::string& name = call.function_name;
+  const bool is_ordering = IsComparison(call) && !IsEquality(call);
+  if ((!is_ordering && !IsEquality(call) && name != "LIKE") || call.arguments[0]->type.kind != TypeKind::kString)
+    return false;
+  // Flink matches a pattern whose only wildcard is '%' on the bytes, which have the '?' too.
+  const auto* pattern = name == "LIKE" ? std::get_if<std::string>(&call.arguments[1]->literal.data) : nullptr;
+  if (pattern != nullptr && pattern->find('%') != std::string::npos && pattern->find('_') == std::string::npos)
+    return false;
+  const auto is_variable = [](const ExpressionPtr& operand) { return !IsLiteral(*operand); };
+  const auto needs_marks = [&](const ExpressionPtr& operand) {
+    return !CopiesMarkedColumn(*operand, input) && !MayLoseSurrogates(*operand, input);
+  };
+  // An element of UNNEST can lose its marks, and would then differ from an identical field.
+  const bool compares_variables = std::ranges::count_if(call.arguments, is_variable) > 1;
+  if (compares_variables && std::holds_alternative<UnnestNode>(input.operation)) return false;
+  return std::ranges::all_of(call.arguments, needs_marks) &&
+         (is_ordering || compares_variables || std::ranges::any_of(call.arguments, HasQuestionMark));
+}
+
+// Appends to the checks of `calc`. See ReferToMarkedColumns.
+void AddSurrogateChecks(CalcNode& calc, const LogicalNode& input, std::vector<int>& marked_columns) {
+  const auto add_check = [&](const ExpressionPtr& value, const ExpressionPtr& filter) {
+    const ExpressionPtr marked = MarkOperands<MayConfuseSurrogates>(value, input, marked_columns);
+    if (ReadsOnlyColumns(*marked, 0, static_cast<int>(input.schema.size()))) return;
+    const ExpressionPtr check = MakeAgreementCheck(
+        {marked, value}, "a compared string has half of a surrogate pair, which Lockstep would take for '?'");
+    calc.checks.push_back(filter ? MakeCall("CASE", {filter, check}) : check);
+  };
+  if (calc.filter) add_check(calc.filter, nullptr);
+  for (const ExpressionPtr& projection : calc.projections) add_check(projection, calc.filter);
+}
+
+// Merges into `node` the Calc with which MarkWindowInput has reordered its input, if any.
+void MergeColumnOrder(LogicalNode& node) {
+  auto* calc = std::get_if<CalcNode>(&node.operation);
+  const LogicalNodePtr input = node.inputs[0];
+  const auto* order = std::get_if<CalcNode>(&input->operation);
+  if (calc == nullptr || order == nullptr) return;
+  const auto renumber = [&](ExpressionPtr& value) {
+    value = RenumberColumns(value, [&](int column) { return order->projections.at(column)->column_index; });
+  };
+  if (calc->filter) renumber(calc->filter);
+  std::ranges::for_each(calc->projections, renumber);
+  std::ranges::for_each(calc->checks, renumber);
+  node.inputs = input->inputs;
+}
+
+LogicalNodePtr AddChecksBelow(const LogicalNodePtr& root, bool feeds_state) {
+  auto node = std::make_shared<LogicalNode>(*root);
+  auto* calc = std::get_if<CalcNode>(&node->operation);
+  // A further column of an UNNEST or a window function would rename the state above it.
+  if (calc != nullptr && ReadsJsonObjects(*root) && (!feeds_state || node->inputs[0]->inputs.empty())) {
+    std::vector<int> marked_columns;
+    AddSurrogateChecks(*calc, *node->inputs[0], marked_columns);
+    node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
+    MergeColumnOrder(*node);
+  }
+  feeds_state |= calc == nullptr && !std::holds_alternative<UnionNode>(node->operation) && OutputsSerializedRows(*root);
+  for (LogicalNodePtr& input : node->inputs) input = AddChecksBelow(input, feeds_state);
+  return node;
+}
+
 // Applies `mark_columns` to the expressions of each Calc of a query without an exchange.
-LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkComparedColumns) mark_columns) {
+LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkStringArguments) mark_columns) {
   if (root->inputs.empty() || !ReadsJsonObjects(*root)) return root;
   auto node = std::make_shared<LogicalNode>(*root);
   std::vector<int> marked_columns;
@@ -257,6 +329,7 @@ LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkCom
   }
   // The input comes last, because its new marked columns can have calls too.
   node->inputs[0] = MarkCalcExpressions(AppendMarkedColumns(node->inputs[0], marked_columns), mark_columns);
+  MergeColumnOrder(*node);
   return node;
 }
 
@@ -265,7 +338,7 @@ LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkCom
 LogicalNodePtr KeepCastSurrogates(const LogicalNodePtr& root) { return MarkCalcExpressions(root, ReplaceVarcharCasts); }
 
 LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
-  return MarkCalcExpressions(MarkCalcExpressions(root, MarkComparedColumns), MarkStringArguments);
+  return MarkCalcExpressions(MarkCalcExpressions(root, MarkOperands<ConfusesSurrogates>), MarkStringArguments);
 }
 
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink) {
@@ -276,6 +349,10 @@ LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefin
   const CalcView calc = ViewAsCalc(root);
   return MarkProjections({CalcNode{calc.filter, calc.projections}, {calc.input}, root->schema, root->location}, 0,
                          sink.physical_columns.size());
+}
+
+LogicalNodePtr CheckComparedSurrogates(const LogicalNodePtr& root) {
+  return AddChecksBelow(root, /*feeds_state=*/false);
 }
 
 }  // namespace lockstep

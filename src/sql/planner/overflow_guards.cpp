@@ -290,13 +290,28 @@ ColumnFacts DeriveColumnFacts(const Operation& operation, const LogicalNode& nod
   return facts;
 }
 
+// A join evaluates no checks, and a guard in its condition would rename its state.
+bool NeedsGuard(const JoinCondition& join, const ColumnFacts& input_facts) {
+  if (!join.residual) return false;
+  OverflowGuard guard(input_facts, /*may_change_values=*/false);
+  return ToString(*guard.GuardValue(join.residual, NullUse::kCondition)) != ToString(*join.residual);
+}
+
 // Appends the facts of the output columns to `output_facts`.
-LogicalNodePtr GuardNodeOverflows(const LogicalNodePtr& root, bool feeds_state, ColumnFacts& output_facts) {
+LogicalNodePtr GuardNodeOverflows(const LogicalNodePtr& root, bool feeds_state, ColumnFacts& output_facts,
+                                  std::vector<Refusal>& refusals) {
   auto node = std::make_shared<LogicalNode>(*root);
   auto* calc = std::get_if<CalcNode>(&node->operation);
   const bool is_operator = calc == nullptr && !std::holds_alternative<UnionNode>(node->operation);
   ColumnFacts facts;
-  for (LogicalNodePtr& input : node->inputs) input = GuardNodeOverflows(input, feeds_state || is_operator, facts);
+  for (LogicalNodePtr& input : node->inputs)
+    input = GuardNodeOverflows(input, feeds_state || is_operator, facts, refusals);
+  if (const JoinCondition* join = FindJoinCondition(*node); join != nullptr && NeedsGuard(*join, facts)) {
+    refusals.push_back({node->location,
+                        "the condition of this join tests, replaces or negates a NOT NULL DECIMAL that can overflow, "
+                        "whose NULL Flink's optimizer overlooks; compute that value with TRY_CAST, or with a precision "
+                        "that cannot overflow"});
+  }
   facts = calc != nullptr
               ? GuardCalc(*calc, facts, feeds_state)
               : std::visit([&](const auto& operation) { return DeriveColumnFacts(operation, *node, facts); },
@@ -310,7 +325,15 @@ LogicalNodePtr GuardNodeOverflows(const LogicalNodePtr& root, bool feeds_state, 
 
 LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root) {
   ColumnFacts facts;
-  return GuardNodeOverflows(root, /*feeds_state=*/false, facts);
+  std::vector<Refusal> refusals;
+  return GuardNodeOverflows(root, /*feeds_state=*/false, facts, refusals);
+}
+
+std::vector<Refusal> FindUnguardedJoinOverflows(const LogicalNodePtr& root) {
+  ColumnFacts facts;
+  std::vector<Refusal> refusals;
+  GuardNodeOverflows(root, /*feeds_state=*/false, facts, refusals);
+  return refusals;
 }
 
 }  // namespace lockstep

@@ -11,6 +11,7 @@
 #include "sql/binder/upsert_sink.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/rewrites.h"
+#include "sql/refusals/refusal_rules.h"
 #include "sql/relation/relation_verification.h"
 #include "sql/relation/undeclared_nulls.h"
 #include "sql/settings.h"
@@ -84,6 +85,11 @@ void RefuseUpdatingScans(const LogicalNode& node, SqlLocation location) {
   for (const LogicalNodePtr& input : node.inputs) RefuseUpdatingScans(*input, location);
 }
 
+template <auto kFindRefusals>
+void AddRefusals(QueryState& state) {
+  std::ranges::move(kFindRefusals(*state.input.relation), std::back_inserter(state.query.refusals));
+}
+
 template <auto kRewrite>
 void RewriteRelation(QueryState& state) {
   state.relation = kRewrite(state.relation);
@@ -151,11 +157,20 @@ void KeepSinkSurrogates(QueryState& state) {
     *root = KeepCopiedSurrogates(*root, *state.query.sink);
 }
 
+void AddJoinRefusals(QueryState& state) {
+  std::ranges::move(FindUnguardedJoinOverflows(state.query.root), std::back_inserter(state.query.refusals));
+}
+
 void ApplyWindowEndBounds(QueryState& state) {
   state.query.root = RestrictWindowEnds(state.query.root, state.window_end_bounds);
 }
 
 constexpr auto kPasses = std::to_array<Pass>({
+    {"CollectAttachedRefusals", AddRefusals<CollectAttachedRefusals>},
+    {"FindLongFloatConstants", AddRefusals<FindLongFloatConstants>},
+    {"FindUndeclaredDecimalNulls", AddRefusals<FindUndeclaredDecimalNulls>},
+    {"FindConstantBoundTests", AddRefusals<FindConstantBoundTests>},
+    {"FindAvroMapOrderUses", AddRefusals<FindAvroMapOrderUses>},
     {"ReduceFilteredJsonCases", RewriteRelation<ReduceFilteredJsonCases>},
     {"PushFilters", RewriteRelation<PushFilters>},
     {"ReduceConstants", ReduceQueryConstants},
@@ -181,9 +196,11 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"KeepCastSurrogates", RewriteRoot<KeepCastSurrogates>},
     {"KeepCopiedSurrogates", KeepSinkSurrogates},
     {"KeepComparedSurrogates", RewriteRoot<KeepComparedSurrogates>},
+    {"FindUnguardedJoinOverflows", AddJoinRefusals},
     {"GuardResultOverflows", RewriteRoot<GuardResultOverflows>},
     {"ReplaceKeyAverages", RewriteRoot<ReplaceKeyAverages>},
     {"RestrictWindowEnds", ApplyWindowEndBounds},
+    {"CheckComparedSurrogates", RewriteRoot<CheckComparedSurrogates>},
 });
 
 void VerifyQueryState(const QueryState& state, std::string_view producer) {

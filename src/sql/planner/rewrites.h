@@ -89,6 +89,13 @@ LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root);
 // query's identity nor the names of its state.
 LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root);
 
+// Returns a refusal for each join whose condition would need such a guard.
+std::vector<Refusal> FindUnguardedJoinOverflows(const LogicalNodePtr& root);
+
+// Adds to CalcNode::checks, after GuardResultOverflows has set them, so that the job fails at a record for which any
+// other comparison before the first exchange takes an unpaired surrogate for '?' and so changes a result.
+LogicalNodePtr CheckComparedSurrogates(const LogicalNodePtr& root);
+
 // Applies AggregateCall::key_replacement to the result of GuardResultOverflows. If the replacement is unknown or would
 // change the name of a state, the job fails at an average that differs from its key.
 LogicalNodePtr ReplaceKeyAverages(const LogicalNodePtr& root);

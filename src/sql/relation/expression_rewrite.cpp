@@ -135,4 +135,21 @@ int ExpressionSet::Find(const Expression& expression) const {
   return entry == indexes_.end() ? -1 : entry->second;
 }
 
+std::shared_ptr<const Refusal> FindRefusal(const Expressions& expressions) {
+  for (const ExpressionPtr& expression : expressions) {
+    if (auto refusal = expression->refusal ? expression->refusal : FindRefusal(expression->arguments)) return refusal;
+  }
+  return nullptr;
+}
+
+ExpressionPtr AttachRefusal(const ExpressionPtr& expression, std::shared_ptr<const Refusal> refusal) {
+  auto copy = std::make_shared<Expression>(*expression);
+  if (copy->function_name == "AND" || copy->function_name == "OR" || copy->function_name == "NOT") {
+    copy->arguments[0] = AttachRefusal(copy->arguments[0], std::move(refusal));
+  } else {
+    copy->refusal = std::move(refusal);
+  }
+  return copy;
+}
+
 }  // namespace lockstep

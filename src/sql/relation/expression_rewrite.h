@@ -56,6 +56,12 @@ TypeConstraints FindElementConstraints(const Expression& container, const Expres
 // Returns the filter and the projections of a Calc, or the residual condition of a join.
 Expressions ListNodeExpressions(const LogicalNode& node);
 
+// Returns the first Expression::refusal in `expressions` or their operands, or nullptr.
+std::shared_ptr<const Refusal> FindRefusal(const Expressions& expressions);
+
+// Returns `expression` with `refusal`. Simplification rebuilds connectives, so their first operand holds it instead.
+ExpressionPtr AttachRefusal(const ExpressionPtr& expression, std::shared_ptr<const Refusal> refusal);
+
 // Runs `function`, and gives `location` to a PlanError that has none.
 template <typename Function>
 auto AttachLocation(SqlLocation location, const Function& function) {

@@ -15,11 +15,6 @@ constexpr int kMaxPaddedLength = 65535;
 constexpr int kMaxFloatTextLength = 15;
 constexpr int kMaxDoubleTextLength = 24;
 
-// Whether `number` may give another value of `type` than its complete text does.
-bool DiffersFromParsedText(const DataType& number, const DataType& type) {
-  return type.IsNumeric() && type != number && (number.kind == TypeKind::kFloat || type.kind != TypeKind::kDecimal);
-}
-
 // Flink simplifies a CASE or COALESCE with one possible result to that result.
 ExpressionPtr SkipConstantSelections(const ExpressionPtr& value) {
   if (value->function_name == "COALESCE" && value->overlooks_null) return SkipConstantSelections(value->arguments[0]);
@@ -46,7 +41,7 @@ ExpressionPtr MergePendingCast(const ExpressionPtr& cast, const DeclaredLength& 
   if (text->function_name != "CAST" || !text->arguments[0]->type.IsFloatingPoint()) return cast;
   if (!is_reachable && !text->constraints.is_number_text) return cast;
   const ExpressionPtr& number = text->arguments[0];
-  const int max_length = number->type.kind == TypeKind::kFloat ? kMaxFloatTextLength : kMaxDoubleTextLength;
+  const int max_length = GetMaxTextLength(number->type);
   if (truncated_length >= std::min(target.max_length, max_length) && !DiffersFromParsedText(number->type, cast->type))
     return cast;
   if (number->type == cast->type) return number;
@@ -72,7 +67,9 @@ ExpressionPtr ClearPendingCasts(const ExpressionPtr& expression, const std::set<
 ExpressionPtr ClearNumberTextMarks(const ExpressionPtr& expression) {
   if (expression->type.kind != TypeKind::kString) return expression;
   auto copy = std::make_shared<Expression>(*expression);
+  if (copy->constraints.is_number_text && !IsLiteral(*copy)) copy->refusal = nullptr;
   copy->constraints.is_number_text = false;
+  copy->constraints.possible_number_text = NumberText::kNone;
   for (ExpressionPtr& argument : copy->arguments) argument = ClearNumberTextMarks(argument);
   return copy;
 }
@@ -118,7 +115,8 @@ ExpressionPtr MergePendingCasts(const ExpressionPtr& expression) {
     result = std::move(call);
   }
   const std::optional<DeclaredLength>& target = expression->pending_cast_length;
-  return target ? MergePendingCast(result, *target) : result;
+  const ExpressionPtr merged = target ? MergePendingCast(result, *target) : result;
+  return merged == result ? result : AttachRefusal(merged, FindRefusal({result}));
 }
 
 ExpressionPtr ProtectNumberCasts(const ExpressionPtr& expression) {
@@ -138,6 +136,14 @@ void UnmarkConstantCasts(Relation& relation) {
                              std::holds_alternative<JoinRelation>(relation.operation);
   const std::set<int> constant_columns = FindPossiblyConstantColumns(has_condition ? relation : *relation.inputs[0]);
   for (ExpressionPtr* expression : expressions) *expression = ClearPendingCasts(*expression, constant_columns);
+}
+
+bool DiffersFromParsedText(const DataType& number, const DataType& type) {
+  return type.IsNumeric() && type != number && (number.kind == TypeKind::kFloat || type.kind != TypeKind::kDecimal);
+}
+
+int GetMaxTextLength(const DataType& number) {
+  return number.kind == TypeKind::kFloat ? kMaxFloatTextLength : kMaxDoubleTextLength;
 }
 
 }  // namespace lockstep

@@ -28,4 +28,10 @@ ExpressionPtr ProtectNumberCasts(const ExpressionPtr& expression);
 // in the columns and the expressions of `relation`.
 void UnmarkConstantCasts(Relation& relation);
 
+// Whether `number` may give another value of `type` than its complete text does.
+bool DiffersFromParsedText(const DataType& number, const DataType& type);
+
+// `number` is FLOAT or DOUBLE.
+int GetMaxTextLength(const DataType& number);
+
 }  // namespace lockstep

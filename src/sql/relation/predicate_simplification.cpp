@@ -84,6 +84,7 @@ ExpressionPtr Simplify(const ExpressionPtr& expression, bool is_condition, const
   if (kSimplifiedNames.contains(call.function_name)) {
     call = *MakeCall(call.function_name, call.arguments);
     call.overlooks_null |= expression->overlooks_null;
+    call.call_location = expression->call_location;
   }
   return std::make_shared<Expression>(std::move(call));
 }

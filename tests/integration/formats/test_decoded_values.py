@@ -1,7 +1,7 @@
 """Unusual input decodes to the values of Flink 2.2.0."""
 
 import pytest
-from event_jobs import FILE_SOURCE, write_partitions
+from event_jobs import FILE_SOURCE, list_audit_records, write_partitions
 from kafka_jobs import (
     BOUNDED,
     FILE_SINK,
@@ -13,7 +13,7 @@ from kafka_jobs import (
     write_job,
 )
 from known_bugs import mark_known_bug
-from lockstep_command import read_committed_rows
+from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 
 
 def test_a_nested_timestamp_has_only_the_declared_digits(tmp_path):
@@ -58,11 +58,54 @@ def test_invalid_utf8_in_a_header_is_replaced(kafka, driver, tmp_path):
     assert read_committed_rows(tmp_path / "output") == expected_rows
 
 
+def write_surrogate_job(directory, query):
+    titles = [r"\ud83d", "?"]
+    records = [f'{{"id":{index},"title":"{title}","t":"2024-01-01 00:00:00"}}' for index, title in enumerate(titles)]
+    write_partitions(directory / "input", [records])
+    columns = "id INT, title STRING, t TIMESTAMP(3), WATERMARK FOR t AS t"
+    return write_job(directory, FILE_SOURCE, FILE_SINK, columns, query=query)
+
+
+def format_grouped_ids(condition):
+    windows = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY))"
+    return f"SELECT id FROM {windows} WHERE {condition} GROUP BY window_start, window_end, id"
+
+
 @pytest.mark.parametrize(
-    "union", ["", pytest.param(" UNION ALL SELECT id FROM events WHERE id < 0", marks=mark_known_bug(64))]
+    ("query", "expected_ids"),
+    [
+        ("SELECT id FROM events WHERE title = '?'", [1]),
+        ("SELECT id FROM events WHERE title LIKE '%?%'", [0, 1]),
+        (format_grouped_ids("title > '0'"), [0, 1]),
+        pytest.param("SELECT id FROM events WHERE REGEXP(title, '[?]')", [1], marks=mark_known_bug(64)),
+        pytest.param(format_grouped_ids("title = '?' OR t > window_end"), [1], marks=mark_known_bug(64)),
+    ],
 )
-def test_an_unpaired_surrogate_differs_from_a_question_mark(union, tmp_path):
-    write_partitions(tmp_path / "input", [[r'{"id":0,"title":"\ud83d"}', '{"id":1,"title":"?"}']])
-    query = "SELECT id FROM events WHERE title = '?'" + union
-    run_job(write_job(tmp_path, FILE_SOURCE, FILE_SINK, "id INT, title STRING", query=query))
+def test_a_comparison_of_an_unpaired_surrogate_matches_flink(query, expected_ids, tmp_path):
+    run_job(write_surrogate_job(tmp_path, query))
+    assert read_file_ids(tmp_path) == expected_ids
+
+
+@pytest.mark.parametrize("command", ["run", "reference"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM events WHERE title = '?' UNION ALL SELECT id FROM events WHERE id < 0",
+        "SELECT id FROM events WHERE title > 'a'",
+        "SELECT id FROM events WHERE title LIKE '?'",
+        format_grouped_ids("title <> '?'"),
+    ],
+)
+def test_a_comparison_that_would_take_a_surrogate_for_a_question_mark_fails(query, command, tmp_path):
+    write_surrogate_job(tmp_path, query)
+    error = run_lockstep(tmp_path, command, "job.sql", expected_status=FAILED_STATUS).stderr
+    assert "partition 0, offset 0" in error
+    assert "half of a surrogate pair" in error
+
+
+def test_a_field_name_with_an_invalid_byte_is_audited(tmp_path):
+    (tmp_path / "input").mkdir()
+    (tmp_path / "input" / "part-0").write_bytes(b'{"id":1}\n{"\xffid":2}\n')
+    run_job(write_job(tmp_path, FILE_SOURCE | {"json.ignore-parse-errors": "true"}, FILE_SINK, "id INT"))
     assert read_file_ids(tmp_path) == [1]
+    assert list_audit_records(tmp_path) == [("malformed", 0, 1)]

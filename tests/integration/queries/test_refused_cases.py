@@ -21,6 +21,22 @@ EXPECTED_MESSAGES = {
     "over_in_dead_case_branch": "no output uses this aggregate with OVER",
     "fuzz_union_with_self_distinct_filter": "or remove the input",
     "legacy_hop_in_skipped_hour": "set 'lockstep.legacy-hop.allow-skipped-hour' to 'true'",
+    "aggregate_filter_compares_window_bound": "remove the condition",
+    "double_to_varchar_below_other_casts": "write that cast as TRY_CAST",
+    "double_to_varchar_in_simplified_case": "write that cast as TRY_CAST",
+    "number_text_constant_by_filter": "write that cast as TRY_CAST",
+    "number_text_in_computed_column": "write that cast as TRY_CAST",
+    "float_constants_of_eight_digits": "write it as a literal with at most 7",
+    "lookup_in_unreachable_branch": "write CAST(collection AS MAP<STRING, INT>)[...]",
+    "negated_test_of_decimal_sample_variance": "use a nullable argument",
+    "null_test_of_nullif_of_sample_variance": "use a nullable argument",
+    "redundant_null_test_of_sample_variance": "use a nullable argument",
+    "expr_in_conversions": "remove it, since it matches no value",
+    "not_null_in_list_exceeds_decimal_precision": "remove it, since it matches no value",
+    "selected_in_list_exceeds_decimal_precision": "remove it, since it matches no value",
+    "not_null_overflow_in_join_condition": "compute that value with TRY_CAST",
+    "mini_batch_dedup_order": "remove the setting",
+    "mini_batch_keeps_late_rows": "remove the setting",
 }
 
 

@@ -1,0 +1,7 @@
+-- The rewrite that the error of tests/failing_cases/lag_not_null_default_of_null_value names.
+CREATE TABLE a (
+  id INT NOT NULL, k INT, t INT, g BIGINT, n INT NOT NULL, s STRING, u STRING NOT NULL, d DOUBLE, f BOOLEAN,
+  ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND
+) WITH ('connector' = 'filesystem', 'path' = 'input/a', 'format' = 'json');
+CREATE TABLE results (id INT, previous INT) WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'json');
+INSERT INTO results SELECT id, COALESCE(LAG(t, 1) OVER (PARTITION BY k ORDER BY ts), 0) FROM a;

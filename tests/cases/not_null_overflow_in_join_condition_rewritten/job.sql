@@ -1,0 +1,6 @@
+-- The rewrite that the refusal of tests/refused_cases/not_null_overflow_in_join_condition names.
+CREATE TABLE t (id INT NOT NULL, buyer INT, name STRING NOT NULL, m DECIMAL(4, 2), d DOUBLE, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+WITH ('connector'='filesystem', 'path'='input/t', 'format'='json');
+CREATE TABLE results (c0 INT) WITH ('connector'='filesystem', 'path'='output/results', 'format'='json');
+INSERT INTO results SELECT a.id FROM t a JOIN t b ON a.id = b.id AND a.ts = b.ts
+AND (COALESCE(TRY_CAST(CHAR_LENGTH(a.name) * 30 AS DECIMAL(4, 2)), 7) > b.m) IS NOT TRUE;

@@ -1,0 +1,19 @@
+"""The cases under tests/failing_cases, which fail by design at a value for which Flink can give a placeholder."""
+
+import pytest
+from lockstep_command import FAILED_STATUS, PROJECT_ROOT, prepare_job, read_committed_rows, run_lockstep
+
+CASES_DIRECTORY = PROJECT_ROOT / "tests" / "failing_cases"
+EXPECTED_REWRITES = {
+    "lag_not_null_default_of_null_value": "write COALESCE(LAG(value, offset) OVER ..., default)",
+    "not_null_overflow_that_flink_keeps": "widen the DECIMAL, or use TRY_CAST",
+}
+
+
+@pytest.mark.parametrize("case", sorted(CASES_DIRECTORY.iterdir()), ids=lambda case: case.name)
+def test_case_fails_with_its_rewrite(case, tmp_path):
+    prepare_job(case, tmp_path)
+    assert (
+        EXPECTED_REWRITES[case.name] in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    )
+    assert not read_committed_rows(tmp_path / "output")
