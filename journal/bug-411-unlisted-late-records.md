@@ -13,7 +13,8 @@ never-expired state decide. The report is therefore equal in both engines under 
 |---|---|---|
 | Which rows of a join? | Those that matched nothing; those that really lost a partner; all behind the watermark | The last. The first omits a row that found one of two partners, and needs the resolver's decision. The second needs the evicted rows. |
 | A left row of a temporal join | All behind the watermark; only if a later version is at or before the watermark | The latter. The newest such version never expires, so lazy cleanup cannot change the answer, and a late win with an unchanged rate is not listed. |
-| A new kind of entry? | A kind and counter of its own; `late` with `partial_sinks` | The latter, so that existing alerts and scripts see these records. The cost is that `late_rows` can exceed Flink's metric. |
+| A new kind of entry? | A kind of its own; `late` with `partial_sinks` | The latter, so that existing scripts see these records, and each has one entry. |
+| Count them in `late_rows`? | Yes; in a new `partly_late_rows` | The first version did. Vireo's count rose from 2,679 to 5,719 and failed a fault test, and the field no longer meant Flink's metric. So the latter. |
 | A time equal to the watermark | Always; never; only with a watermark delay | For joins, the last. Such a row can lose a partner, but without a delay every repeated timestamp of sorted input would be listed. For sessions never, since it can only touch the last millisecond of a fired session. |
 | Sessions | Only a row that opens a session or moves its start; all behind the watermark | The latter. The former omits the second late row of a split session. |
 

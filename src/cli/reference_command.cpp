@@ -63,6 +63,7 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
                                  {"mode", "reference"},
                                  {"output_rows", query.output_row_count},
                                  {"late_rows", query.late_row_count},
+                                 {"partly_late_rows", query.partly_late_row_count},
                                  {"late_records", query.late_record_count},
                                  {"late_results", query.late_result_count},
                                  {"skipped_results", query.skipped_result_count}});

@@ -120,6 +120,10 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
   if (const uint64_t count = get_count("nulled_values")) {
     spdlog::warn("{} invalid values were replaced by NULL; `lockstep audit --records` lists their records", count);
   }
+  if (const uint64_t count = get_count("partly_late_rows")) {
+    spdlog::warn(
+        "{} rows were partly late, and may be missing from some results; `lockstep audit --records` lists them", count);
+  }
   if (const uint64_t count = get_count("skipped_results")) {
     spdlog::warn("{} results failed an expression and were skipped; `lockstep audit --records` lists them", count);
   }

@@ -98,6 +98,9 @@ std::string FormatJobText(const Json& job) {
     const uint64_t record_count = job.value(kind + "_records", uint64_t{0});
     if (record_count > 0) text += fmt::format("  {} {} records; 'lockstep audit' lists them\n", record_count, kind);
   }
+  if (const uint64_t row_count = job.value("partly_late_rows", uint64_t{0})) {
+    text += fmt::format("  {} partly late rows; 'lockstep audit' lists them\n", row_count);
+  }
   if (const uint64_t result_count = job.value("skipped_results", uint64_t{0})) {
     text += fmt::format("  {} skipped results; 'lockstep audit' lists them\n", result_count);
   }

@@ -135,6 +135,7 @@ struct NodeSnapshot {
   std::vector<uint64_t> output_row_counts;
   std::vector<uint64_t> late_row_counts;
   uint64_t skipped_result_count = 0;
+  uint64_t partly_late_row_count = 0;
   Duration barrier_delay{};  // From the arrival of the checkpoint's cut until the last shard's snapshot.
 };
 

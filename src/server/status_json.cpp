@@ -148,6 +148,7 @@ void AddCheckpointedFigures(const JobStatus& status, const CheckpointSummary& ch
               {"outlier_records", input.outlier_count},
               {"output_rows", SumCounts(statistics.output_row_counts())},
               {"late_rows", SumCounts(statistics.late_row_counts()) + statistics.removed_late_row_count()},
+              {"partly_late_rows", statistics.partly_late_row_count()},
               {"skipped_results", statistics.skipped_result_count()},
               {"peak_open_groups", statistics.peak_open_group_count()},
               {"peak_state_bytes", statistics.peak_state_bytes()},

@@ -17,7 +17,11 @@ def find_late_record_difference(case: Path, entries: list[dict[str, Any]]) -> Di
     for report in map(json.loads, (case / "late.jsonl").read_bytes().splitlines()):
         reports[get_position(report)].append(report)
     expected = {
-        position: (len(group), {item["sink"] for item in group}, {item["sink"] for item in group if item["is_partial"]})
+        position: (
+            sum(not item["is_partial"] for item in group),
+            {item["sink"] for item in group},
+            {item["sink"] for item in group if item["is_partial"]},
+        )
         for position, group in reports.items()
     }
     actual = {
@@ -43,10 +47,17 @@ def find_audit_difference(
     counts["audit entries with partial_sinks"] += sum("partial_sinks" in entry for entry in entries)
     if difference := find_late_record_difference(case, entries):
         return difference
-    entry_counts = Counter((entry["kind"], sink) for entry in entries for sink in entry["sinks"])
+    entry_counts = Counter(
+        (entry["kind"], sink)
+        for entry in entries
+        for sink in entry["sinks"]
+        if entry["kind"] != "late_result" or entry["drops"]
+    )
     late_row_counts = {query["sink"]: query["late_rows"] for query in report["queries"]}
 
     comparisons = [("drops in the trail", sum(entry.get("drops", 0) for entry in entries), report["late_rows"])]
+    partly_late_count = sum(query["partly_late_rows"] for query in reference_report["queries"])
+    comparisons.append(("partly late rows", report["partly_late_rows"], partly_late_count))
     # One entry stands for every use of a shared operator, so late results are compared by their drops.
     result_drop_count = sum(entry["drops"] for entry in entries if entry["kind"] == "late_result")
     expected_count = sum(query["late_results"] for query in reference_report["queries"])

@@ -67,6 +67,7 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
   statistics.mutable_output_row_counts()->Add(snapshot.output_row_counts.begin(), snapshot.output_row_counts.end());
   statistics.mutable_late_row_counts()->Add(snapshot.late_row_counts.begin(), snapshot.late_row_counts.end());
   statistics.set_skipped_result_count(snapshot.skipped_result_count);
+  statistics.set_partly_late_row_count(snapshot.partly_late_row_count);
   spdlog::debug("the snapshot of checkpoint {} was complete {:.1f} ms after its cut", snapshot.checkpoint_id,
                 std::chrono::duration<double, std::milli>(snapshot.barrier_delay).count());
   statistics.set_max_barrier_delay_ns(snapshot.barrier_delay.count());

@@ -31,6 +31,7 @@ void AddStatistics(const std::vector<proto::PartSaved>& parts, proto::JobStatist
     AddCounts(statistics.output_row_counts(), *total.mutable_output_row_counts());
     AddCounts(statistics.late_row_counts(), *total.mutable_late_row_counts());
     total.set_skipped_result_count(total.skipped_result_count() + statistics.skipped_result_count());
+    total.set_partly_late_row_count(total.partly_late_row_count() + statistics.partly_late_row_count());
     total.set_spilled_bytes(total.spilled_bytes() + statistics.spilled_bytes());
     total.set_max_barrier_delay_ns(std::max(total.max_barrier_delay_ns(), statistics.max_barrier_delay_ns()));
     peak_open_group_count += statistics.peak_open_group_count();

@@ -46,13 +46,13 @@ class QueryRunner final : public RowCollector {
     if (options_.consume_late_record)
       options_.consume_late_record(
           {query_index_, current_record_.partition_id, current_record_.position, lateness, depends_on_override_});
-    ++result_.late_row_count;
+    CountLateRow(lateness);
     result_.late_record_count += std::exchange(last_late_record_, current_record_) != current_record_ ? 1 : 0;
   }
 
-  void ReportLateResult(Lateness /*lateness*/) override {
-    ++result_.late_row_count;
-    ++result_.late_result_count;
+  void ReportLateResult(Lateness lateness) override {
+    CountLateRow(lateness);
+    if (lateness == Lateness::kDropped) ++result_.late_result_count;
   }
 
   void ProcessRow(int leaf_index, Row row, const OrderKey& origin, bool has_advanced_watermark) {
@@ -100,6 +100,10 @@ class QueryRunner final : public RowCollector {
     bool is_idle = false;
     int64_t watermark = kMinWatermark;  // The last one that the operators have received.
   };
+
+  void CountLateRow(Lateness lateness) {
+    ++(lateness == Lateness::kDropped ? result_.late_row_count : result_.partly_late_row_count);
+  }
 
   template <typename Function>
   void RunOperators(const Function& function) {

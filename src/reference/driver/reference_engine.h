@@ -57,10 +57,11 @@ struct ReferenceQueryResult {
   // The first so many output rows are due at or before the query's entry in `complete_watermarks`. It excludes the rows
   // of a watermark that passes that entry.
   int64_t complete_row_count = 0;
-  int64_t saved_row_count = 0;    // Likewise for `saved_watermarks`.
-  int64_t late_row_count = 0;     // One for each report of an operator.
-  int64_t late_record_count = 0;  // Source rows that were reported at least once.
-  int64_t late_result_count = 0;  // Reports of rows that an earlier operator produced.
+  int64_t saved_row_count = 0;        // Likewise for `saved_watermarks`.
+  int64_t late_row_count = 0;         // Drops.
+  int64_t partly_late_row_count = 0;  // Reports of Lateness::kPartial.
+  int64_t late_record_count = 0;      // Source rows that were reported at least once.
+  int64_t late_result_count = 0;      // Drops of rows that an earlier operator produced.
   int64_t skipped_result_count = 0;
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };

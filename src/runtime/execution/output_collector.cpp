@@ -63,7 +63,9 @@ void OutputCollector::FlushBuffers() {
 
 void OutputCollector::AddLateRows(const LateRows& rows) {
   if (rows.query_indexes->empty()) return;
-  for (const int query_index : *rows.query_indexes) late_row_counts_[query_index] += rows.row_count();
+  for (const int query_index : *rows.query_indexes) {
+    (rows.lateness == Lateness::kDropped ? late_row_counts_[query_index] : partly_late_row_count_) += rows.row_count();
+  }
   for (const std::string& values : rows.results) {
     Append(OutputSegment::kAuditIndex,
            fmt::format(R"({{"kind":"late_result","values":{},{}}})"
@@ -106,7 +108,7 @@ std::string OutputCollector::FormatDrops(std::span<const LateReport> reports) co
     if (report.lateness == Lateness::kPartial)
       std::ranges::copy(*report.query_indexes, std::back_inserter(partial_indexes));
   }
-  std::string text = fmt::format(R"("drops":{},"sinks":)", query_indexes.size());
+  std::string text = fmt::format(R"("drops":{},"sinks":)", query_indexes.size() - partial_indexes.size());
   text += FormatSinkNames(std::move(query_indexes));
   if (!partial_indexes.empty()) (text += R"(,"partial_sinks":)") += FormatSinkNames(std::move(partial_indexes));
   return text;
@@ -175,6 +177,7 @@ void OutputCollector::Finish(NodeSnapshot& snapshot) {
   snapshot.output_row_counts = std::move(output_row_counts_);
   snapshot.late_row_counts = std::move(late_row_counts_);
   snapshot.skipped_result_count = skipped_result_count_;
+  snapshot.partly_late_row_count = partly_late_row_count_;
 }
 
 }  // namespace lockstep

@@ -63,6 +63,7 @@ class OutputCollector {
   std::vector<uint64_t> output_row_counts_;
   std::vector<uint64_t> late_row_counts_;
   uint64_t skipped_result_count_ = 0;
+  uint64_t partly_late_row_count_ = 0;
 };
 
 }  // namespace lockstep

@@ -96,8 +96,9 @@ void RowExchange::AddOutput(Epoch& epoch, RoutedOutput& output) {
     epoch.collector->AddRows(std::move(rows));
   }
   for (const LateRows& rows : output.late_rows) {
-    for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count();
     epoch.collector->AddLateRows(rows);
+    if (rows.lateness != Lateness::kDropped) continue;
+    for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count();
   }
   for (const auto& [query_indexes, results] : output.skipped_results) {
     for (const SkippedResult& result : results) epoch.collector->AddSkippedResult(result, query_indexes);

@@ -35,6 +35,8 @@ constexpr MetricDefinition kJobMetrics[] = {
     {"lockstep_job_skipped_records_total", "/skipped_records", "Records without a row, or that an operator skipped."},
     {"lockstep_job_partial_records_total", "/partial_records", "Records of which only the first rows were read."},
     {"lockstep_job_nulled_values_total", "/nulled_values", "Invalid values that were replaced by NULL."},
+    {"lockstep_job_partly_late_rows_total", "/partly_late_rows",
+     "Late rows that were kept, but may miss some results."},
     {"lockstep_job_skipped_results_total", "/skipped_results", "Results dropped because they fail an expression."},
     {"lockstep_job_outlier_records_total", "/outlier_records", "Records whose watermark was ignored."},
     {"lockstep_job_spilled_bytes_total", "/spilled_bytes", "Bytes written to the spill directories."},

@@ -32,6 +32,8 @@ function formatBacklog({ attempt, unread_records: recordCount }) {
 function describeIrregularRecords(job) {
   const otherCounts = ["skipped", "partial", "outlier"].filter((kind) => job[`${kind}_records`] > 0)
     .map((kind) => `${formatInteger(job[`${kind}_records`])} ${kind}`);
+  if (job.partly_late_rows > 0) otherCounts.push(formatQuantity(job.partly_late_rows, "partly late row"));
+  if (job.skipped_results > 0) otherCounts.push(formatQuantity(job.skipped_results, "skipped result"));
   if (job.nulled_values > 0) otherCounts.push(`${formatQuantity(job.nulled_values, "value")} replaced by NULL`);
   return [formatQuantity(job.malformed_records, "malformed record"), ...otherCounts].join(", ");
 }

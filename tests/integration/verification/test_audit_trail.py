@@ -21,7 +21,7 @@ def test_late_join_result_is_listed_with_its_values(operators, has_union, tmp_pa
     verify_job(tmp_path)
 
     *records, result = read_audit(tmp_path, "--records")
-    assert [(record["kind"], record["offset"], record["drops"]) for record in records] == [("late", 2, 2 + has_union)]
+    assert [(record["kind"], record["offset"], record["drops"]) for record in records] == [("late", 2, int(has_union))]
     assert (result["kind"], result["sinks"], result["drops"]) == ("late_result", ["results"], 1)
     assert {7, 1704067297000} <= set(result["values"])
     assert [(row["read"], row["late"]) for row in read_audit(tmp_path, "--json")] == [(3, 1)]

@@ -39,7 +39,7 @@ def run_query(directory, name, events, *options, watermark_delay_seconds=1):
         if f"{table_name} {VERSIONS}" in sql:
             sql = sql.replace(f"{table_name} (k BIGINT", f"{table_name} (k BIGINT PRIMARY KEY NOT ENFORCED")
     sql_path.write_text(sql)
-    run_lockstep(directory, "run", "job.sql", *options)
+    run_lockstep(directory, "run", "job.sql", "--report=report.json", *options)
     return sorted(read_committed_rows(directory / "output")["results"])
 
 
@@ -52,9 +52,11 @@ def test_a_delayed_record_that_changes_the_output_is_listed(tmp_path, name, opti
     assert run_query(tmp_path / "sorted", name, EVENTS) != run_query(tmp_path, name, events, *options)
     assert read_audit(tmp_path / "sorted", "--records") == []
     position = {"table": "events", "partition": 0, "offset": offset, "row": 0}
-    details = {"kind": "late", "drops": 1, "sinks": ["results"], "partial_sinks": ["results"]}
+    details = {"kind": "late", "drops": 0, "sinks": ["results"], "partial_sinks": ["results"]}
     assert read_audit(tmp_path, "--records") == [position | details]
     assert sum(totals["late"] for totals in read_audit(tmp_path, "--json")) == 1
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["late_rows"], report["partly_late_rows"]) == (0, 1)
     run_lockstep(tmp_path, "reference", "job.sql", "--output-directory=expected", "--late-records=late.jsonl")
     assert json.loads((tmp_path / "late.jsonl").read_text()) == position | {"sink": "results", "is_partial": True}
     verify_job(tmp_path, "--strict")
