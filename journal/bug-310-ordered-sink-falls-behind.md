@@ -35,4 +35,5 @@ still published in sequence, since their transfer outweighs the round trips.
 
 ## The test
 
-`tests/integration/kafka_sinks/test_ordered_sink_lag.py` holds one shard's commit until another's arrives, and fails without the fix. Its first version measured the lag, which depends on the machine's load.
+The fix went with its cause when [writers came to own partitions](bug-404-output-disorder.md): small output is one transaction on any number of nodes, which
+`test_kafka_writers.py` checks. The earlier test held one shard's commit until another's arrived. Its first version measured the lag, which depends on the machine's load.

@@ -3,10 +3,38 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/pending_output.h"
 #include "checkpoint/stored_message.h"
 #include "connectors/sink_reader.h"
 
 namespace lockstep {
+namespace {
+
+// Returns a checkpoint that would publish all the rows that `last` holds back, and no others.
+proto::PendingCheckpoint CreateReleasingCheckpoint(const proto::PendingCheckpoint& last) {
+  proto::PendingCheckpoint checkpoint;
+  checkpoint.set_checkpoint_id(last.checkpoint_id() + 1);
+  for (const proto::SinkLayout& holding : last.sink_layouts()) {
+    if (!holding.has_max_rank()) continue;
+    proto::SinkLayout& layout = *checkpoint.add_sink_layouts();
+    layout.set_table_index(holding.table_index());
+    layout.set_writer_count(1);
+    layout.set_first_checkpoint_id(holding.first_checkpoint_id());
+    layout.set_min_held_rank(holding.max_rank() + 1);
+  }
+  return checkpoint;
+}
+
+PartIndexes ReadPartIndexes(ObjectStore& store, const PendingCheckpoints& sources) {
+  PartIndexes indexes;
+  for (const proto::PendingCheckpoint& source : sources) {
+    for (const proto::PartReference& part : source.parts())
+      indexes[{source.checkpoint_id(), part.shard_index()}] = ReadPartIndex(store, part);
+  }
+  return indexes;
+}
+
+}  // namespace
 
 void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConnectors& connectors,
                          const std::map<int, AttributedRowConsumer>& consumers) {
@@ -14,33 +42,30 @@ void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConn
   for (const auto& [table_index, consumer] : consumers) {
     progress[table_index] = connectors.sinks.at(table_index)->GetReader().ReadProgress(job.record.job_id());
   }
-  for (const proto::PendingCheckpoint& checkpoint : job.manifest.pending()) {
-    // A shard's unit has the segments of its parts in the order of their indexes.
-    std::vector<proto::PartReference> parts(checkpoint.parts().begin(), checkpoint.parts().end());
-    std::ranges::sort(parts, {}, &proto::PartReference::shard_index);
-    std::map<std::pair<int, int>, uint64_t> segment_counts;  // By table index and shard index.
+  PendingCheckpoints pending = job.manifest.pending();
+  if (!pending.empty()) pending.Add(CreateReleasingCheckpoint(*pending.rbegin()));
+  const ExtentReader read_extent = [&](const proto::Extent& extent) { return ReadExtent(store, extent); };
+  for (const proto::PendingCheckpoint& checkpoint : pending) {
+    if (checkpoint.is_published()) continue;
+    const PendingCheckpoints sources = SelectOutputSources(pending, checkpoint.checkpoint_id());
+    const auto is_selected = [&](int table_index, int /*shard_index*/) {
+      return progress.contains(table_index) && checkpoint.checkpoint_id() > progress.at(table_index).checkpoint_id;
+    };
     try {
-      for (const proto::PartReference& part : parts) {
-        for (const proto::PartIndex index = ReadPartIndex(store, part); const auto& output : index.outputs()) {
-          const auto consumer = consumers.find(output.destination());
-          if (consumer == consumers.end() ||
-              std::ranges::count(checkpoint.skipped_sink_indexes(), consumer->first) != 0)
-            continue;
-          if (checkpoint.checkpoint_id() <= progress.at(consumer->first).checkpoint_id) continue;
-          const Sink& sink = *connectors.sinks.at(consumer->first);
-          const int shard_index = static_cast<int>(part.shard_index()) % sink.GetProperties().max_shard_count;
-          for (const proto::Extent& segment : output.segments()) {
-            const PublishedSegments segment_end{checkpoint.checkpoint_id(),
-                                                ++segment_counts[{consumer->first, shard_index}]};
-            if (segment_end <= progress.at(consumer->first).shards[shard_index]) continue;
-            sink.GetReader().ReadStagedWithAttributes(ReadExtent(store, segment), consumer->second);
-          }
+      const PartIndexes indexes = ReadPartIndexes(store, sources);
+      for (const PendingUnit& unit : ListPendingUnits(read_extent, connectors, sources, indexes, is_selected)) {
+        const SinkReader& reader = connectors.sinks.at(unit.destination_id)->GetReader();
+        PublishedSegments segment_end{checkpoint.checkpoint_id()};
+        for (const OutputUnit output = unit.open({}); const auto& load_segment : output.segment_loaders) {
+          ++segment_end.segment_count;
+          if (segment_end <= progress.at(unit.destination_id).shards[unit.shard_index]) continue;
+          reader.ReadStagedWithAttributes(load_segment(), consumers.at(unit.destination_id));
         }
       }
     } catch (const JobError&) {
       // A running job deletes the parts of a checkpoint that it has published.
       const StoredJob later_job = ReadStoredJob(store, job.record.name());
-      const bool is_pending = std::ranges::count(later_job.manifest.pending(), checkpoint.checkpoint_id(),
+      const bool is_pending = std::ranges::count(later_job.manifest.pending(), sources.begin()->checkpoint_id(),
                                                  &proto::PendingCheckpoint::checkpoint_id) != 0;
       if (is_pending && !later_job.record.is_drained()) throw;
     }

@@ -14,6 +14,8 @@ namespace {
 
 // A publisher holds one segment in memory at a time.
 constexpr size_t kMaxSegmentBytes = size_t{4} << 20;
+// Other nodes fetch the object with the runs and the index whole, so it should hold little state.
+constexpr size_t kMaxBytesBeforeRuns = size_t{256} << 10;
 
 }  // namespace
 
@@ -27,21 +29,24 @@ PartWriter::PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, i
       uploads_(std::move(uploads)) {}
 
 void PartWriter::WriteOutput(uint64_t checkpoint_id, OutputBuffers output) {
-  AppendOutput(checkpoint_id, std::move(output));
+  AppendPieces(checkpoint_id, std::move(output.pieces));
+  AppendRuns(checkpoint_id, std::move(output.runs));
   FlushObject();
 }
 
 SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output) {
   const uint64_t checkpoint_id = snapshot.checkpoint_id;
   if (!snapshot.overrides.empty())
-    output[kOverrideDestination].push_back(EncodeOverrides(snapshot.overrides, checkpoint_id));
-  AppendOutput(checkpoint_id, std::move(output));
+    output.pieces[kOverrideDestination].push_back(EncodeOverrides(snapshot.overrides, checkpoint_id));
+  AppendPieces(checkpoint_id, std::move(output.pieces));
 
   SavedPart part;
-  for (auto& [destination, staged] : outputs_[checkpoint_id]) *part.index.add_outputs() = std::move(staged);
-  outputs_.erase(checkpoint_id);
   // No restore reads the state of a job that has ended.
   if (!snapshot.is_final) AppendShards(snapshot, part.index);
+  if (!output.runs.empty() && open_size_ > kMaxBytesBeforeRuns) FlushObject();
+  AppendRuns(checkpoint_id, std::move(output.runs));
+  for (auto& [destination, staged] : outputs_[checkpoint_id]) *part.index.add_outputs() = std::move(staged);
+  outputs_.erase(checkpoint_id);
 
   std::string index_bytes = part.index.SerializeAsString();
   *part.reference.mutable_index() = AppendExtent(checkpoint_id, {&index_bytes, 1});
@@ -59,7 +64,18 @@ SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output
   return part;
 }
 
-void PartWriter::AppendOutput(uint64_t checkpoint_id, OutputBuffers output) {
+void PartWriter::AppendRuns(uint64_t checkpoint_id, std::map<int, std::vector<SortedRun>> output) {
+  for (auto& [destination, runs] : output) {
+    proto::StagedOutput& staged = outputs_[checkpoint_id][destination];
+    staged.set_destination(destination);
+    for (SortedRun& run : runs) {
+      *staged.add_runs() = std::move(run.description);
+      for (std::string& segment : run.segments) *staged.add_segments() = AppendExtent(checkpoint_id, {&segment, 1});
+    }
+  }
+}
+
+void PartWriter::AppendPieces(uint64_t checkpoint_id, std::map<int, std::vector<std::string>> output) {
   for (auto& [destination, pieces] : output) {
     proto::StagedOutput& staged = outputs_[checkpoint_id][destination];
     staged.set_destination(destination);

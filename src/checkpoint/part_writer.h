@@ -11,14 +11,18 @@
 #include <vector>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "checkpoint/sorted_run.h"
 #include "runtime/snapshot.h"
 #include "store/object_store.h"
 #include "store/upload_queue.h"
 
 namespace lockstep {
 
-// Staged bytes by destination (store_layout.h).
-using OutputBuffers = std::map<int, std::vector<std::string>>;
+// Staged output by destination (store_layout.h). A destination is in only one of the maps.
+struct OutputBuffers {
+  std::map<int, std::vector<std::string>> pieces;
+  std::map<int, std::vector<SortedRun>> runs;
+};
 
 // One node's durable part of one checkpoint.
 struct SavedPart {
@@ -51,7 +55,8 @@ class PartWriter {
     uint64_t size = 0;
   };
 
-  void AppendOutput(uint64_t checkpoint_id, OutputBuffers output);
+  void AppendPieces(uint64_t checkpoint_id, std::map<int, std::vector<std::string>> output);
+  void AppendRuns(uint64_t checkpoint_id, std::map<int, std::vector<SortedRun>> output);
   void AppendShards(NodeSnapshot& snapshot, proto::PartIndex& index);
   proto::Extent AppendExtent(uint64_t checkpoint_id, std::span<std::string> pieces);
   void FlushObject(bool is_last_of_part = false);

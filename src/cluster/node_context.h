@@ -57,6 +57,7 @@ struct NodeOptions {
   std::shared_ptr<const ServerMonitor> store_monitor;  // nullptr unless the store has several servers.
   int tree_min_node_count = 17;                        // From this size on, control messages pass through relays.
   size_t max_part_object_bytes = size_t{8} << 20;
+  size_t bytes_per_writer = size_t{16} << 20;      // Of one checkpoint's output for a sink with partitions.
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
 };
 

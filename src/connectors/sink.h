@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <limits>
 #include <memory>
 #include <string>
 #include <utility>
@@ -12,12 +11,13 @@
 namespace lockstep {
 
 class SinkCommitter;
+class SinkPartitioner;
 class SinkReader;
 
 // What the engine must know about a sink. It follows from the table's options alone.
 struct SinkProperties {
-  // A larger cluster merges the output of several nodes into each shard. It must not change while a job exists.
-  int max_shard_count = std::numeric_limits<int>::max();
+  // Set if the destination consists of ordered partitions. Otherwise each node's output is a shard, without order.
+  std::shared_ptr<const SinkPartitioner> partitioner;
   // The destination keeps the rows, so that SinkReader::ReadCommitted can read them.
   bool keeps_rows = true;
   // The destination can hold attributes beside a payload, as a topic can.

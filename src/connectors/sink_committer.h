@@ -28,6 +28,9 @@ struct OutputUnit {
   // Numbers the units of one checkpoint and shard if several tables have the same destination.
   int writer_index = 0;
   std::optional<CommitReceipt> receipt;  // Without one, the publisher records the checkpoint itself.
+  // Each row follows a varint, whose remainder by the partition count is its partition (see SinkPartitioner).
+  bool has_partition_keys = false;
+  uint32_t partition_count = 0;  // If not 0, the count by which several shards have divided the partitions.
 };
 
 // Makes the output of one shard of a sink visible exactly once. Calls block. Not thread-safe.
@@ -42,6 +45,9 @@ class SinkPublisher {
 
   // Optional: does ahead of time what the first Publish would have to do. Throws as Publish does.
   virtual void Prepare() {}
+
+  // Optional: aborts what an earlier publisher of the shard has begun, and keeps no resources. Throws as Publish does.
+  virtual void FenceEarlierPublishers() {}
 };
 
 struct PublisherOptions {

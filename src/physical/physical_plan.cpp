@@ -13,6 +13,7 @@
 #include "physical/operator_steps.h"
 #include "physical/pipeline_assignment.h"
 #include "physical/row_operator_adapter.h"
+#include "physical/sink_order.h"
 #include "physical/stream_union.h"
 #include "physical/window_order.h"
 #include "plan/failing_result_policy.h"
@@ -80,6 +81,7 @@ class PhysicalPlanner {
     for (int index = 0; index < std::ssize(roots); ++index) {
       const Sink& connector = *plan_.connectors.sinks.at(plan_.logical_plan.queries[index].sink->table_index);
       unordered_nodes_ = FindUnorderedNodes(plan_.logical_plan.queries[index]);
+      ranks_results_ = connector.GetProperties().partitioner != nullptr;
       SinkStep sink{MaterializeViews(PlanViews(roots[index], connector.GetProperties().needs_watermarks)), index};
       plan_.nodes.push_back({"Write " + plan_.logical_plan.queries[index].sink->name, std::move(sink)});
     }
@@ -225,6 +227,7 @@ class PhysicalPlanner {
 
   std::vector<StreamView> PlanOperatorViews(const ReplacedNode& node) {
     const auto create_view = [&](StreamId stream) {
+      if (ranks_results_) stream = AddResultRanks(*node.logical, stream, builder_);
       return CreateStreamView(stream, node.signature, node.logical->schema);
     };
     const StreamId output = operators_.at({GetOperatorIdentity(node), node.scan_mode}).output;
@@ -292,6 +295,7 @@ class PhysicalPlanner {
   std::vector<SharedOperator*> ordered_operators_;                        // By first use.
   std::map<StreamId, StreamId> added_streams_;                            // For UniteStreams.
   std::map<const LogicalNode*, std::set<int>> unordered_nodes_;           // Of the query whose sink is being planned.
+  bool ranks_results_ = false;                                            // That sink has ordered partitions.
 
   // Of the operator that is being planned.
   std::string operator_identity_;

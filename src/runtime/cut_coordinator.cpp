@@ -65,6 +65,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
     pipeline.delayed_step = reported.delayed_step;
     pipeline.proposed = reported.proposed;
     pipeline.tables = reported.tables;
+    pipeline.has_buffered_rows = reported.has_buffered_rows;
     if (reported.proposed.watermark != kMaxWatermark) {
       pipeline.proposed.watermark = ResolveTie(reported.proposed.watermark, reported, is_stuck);
     }

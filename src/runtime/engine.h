@@ -11,6 +11,7 @@
 #include "common/environment.h"
 #include "physical/physical_plan.h"
 #include "runtime/engine_metrics.h"
+#include "runtime/output_segment.h"
 #include "runtime/snapshot.h"
 
 namespace lockstep {
@@ -40,16 +41,6 @@ struct EngineOptions {
   int grid_min_node_count = 17;  // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
   // A shard is divided if it would take this share of one thread on a saturated node.
   double max_shard_utilization = 0.7;
-};
-
-// Output that belongs to a checkpoint. It may be published once that checkpoint is saved.
-struct OutputSegment {
-  // The `query_index` of the audit trail, whose bytes are JSON lines about late, malformed and outlier records.
-  static constexpr int kAuditIndex = -1;
-
-  uint64_t checkpoint_id = 0;
-  int query_index = 0;
-  std::string staged_bytes;
 };
 
 // What an engine needs from its node. The engine calls it from any thread, possibly with a lock held, so no method may

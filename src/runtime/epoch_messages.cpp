@@ -18,13 +18,14 @@ constexpr size_t kMaxWallTimeCount = 7;
 template <typename Report>
 auto TieReportFields(Report& report) {
   return std::pair(std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark,
-                            report.proposed.watermark, report.proposed.has_backlog),
+                            report.proposed.watermark, report.proposed.has_backlog, report.has_buffered_rows),
                    std::tie(report.clocks, report.caught_up_age, report.is_unreachable));
 }
 
 template <typename Plan>
 auto TiePlanFields(Plan& plan) {
-  return std::pair(std::tie(plan.cut, plan.idle_watermark, plan.proposed.watermark, plan.proposed.has_backlog),
+  return std::pair(std::tie(plan.cut, plan.idle_watermark, plan.proposed.watermark, plan.proposed.has_backlog,
+                            plan.has_buffered_rows),
                    std::tie(plan.clocks, plan.delayed_step));
 }
 
@@ -88,6 +89,7 @@ void MergePipeline(const PipelineReport& added, PipelineReport& own) {
     own.tables[index].proposed = std::min(own.tables[index].proposed, added.tables[index].proposed);
   }
   own.caught_up_age = std::max(own.caught_up_age, added.caught_up_age);
+  own.has_buffered_rows |= added.has_buffered_rows;
   own.is_unreachable |= added.is_unreachable;
   own.clocks.latest = std::max(own.clocks.latest, added.clocks.latest);
   std::ranges::transform(own.clocks.settled, added.clocks.settled, own.clocks.settled.begin(), std::ranges::max);

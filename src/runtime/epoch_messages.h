@@ -90,6 +90,8 @@ struct PipelineReport {
   Duration caught_up_age = Duration::min();  // The greatest PartitionInput::GetCaughtUpAge.
   bool is_unreachable = false;               // An unreachable partition holds the last cut.
   int64_t delayed_step = kMinWatermark;      // Set on node 0, by StepMerger::AlignCuts.
+
+  bool has_buffered_rows = false;  // For timestamp order.
 };
 
 // Says that a subtree of nodes is ready for the next epoch.
@@ -125,6 +127,7 @@ struct PipelinePlan {
   int64_t delayed_step = kMinWatermark;  // What follows `cut` is merged with other tables at this step or later.
   ProposedWatermark proposed;
   std::vector<TableWatermarks> tables;
+  bool has_buffered_rows = false;
 };
 
 // Starts the next epoch on every node.

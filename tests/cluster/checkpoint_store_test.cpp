@@ -107,7 +107,7 @@ TEST_F(CheckpointStoreTest, AuditRecordsAreReadOnceUntilTheyExpire) {
   };
   NodeSnapshot snapshot = MakeSnapshot(1, {});
   const SavedPart part =
-      PartWriter(store, kJobId, 0, 1, 100).WriteSnapshot(snapshot, {{kAuditDestination, {"late\n"}}});
+      PartWriter(store, kJobId, 0, 1, 100).WriteSnapshot(snapshot, {.pieces = {{kAuditDestination, {"late\n"}}}});
   manifest.set_checkpoint_id(1);
   manifest.add_pending()->set_checkpoint_id(1);
   *manifest.mutable_pending(0)->add_parts() = part.reference;

@@ -25,6 +25,8 @@ add_test(NAME simulation_determinism COMMAND simulate --seed 1001 --count 50 --w
 # A checkpoint follows the discovery of a partition while a sink blocks all input.
 add_test(NAME simulation_new_partition COMMAND simulate --seed 702404 --count 1
                                                ${PROJECT_SOURCE_DIR}/tests/cases/outliers_interval_join)
+add_test(NAME simulation_stateless_copy COMMAND simulate --count 200 --workers 2
+                                                ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
 add_test(NAME simulation_recovery COMMAND simulate --kind recovery --count 100 --workers 2)
 add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 --workers 2)
 add_test(NAME simulation_slow_network COMMAND simulate --kind slow-network --count 40 --workers 2)
@@ -43,6 +45,8 @@ foreach(patch IN LISTS patches)
   set_target_properties(simulate_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_options(simulate_${name} PRIVATE -s)
   target_link_libraries(simulate_${name} PRIVATE simulator)
-  add_test(NAME simulation_catches_${name} COMMAND simulate_${name} --count 20000 --workers 2 --max-failures 1)
+  file(STRINGS ${patch} case REGEX "^Case: ")
+  string(REPLACE "Case: " "${PROJECT_SOURCE_DIR}/" case "${case}")
+  add_test(NAME simulation_catches_${name} COMMAND simulate_${name} --count 20000 --workers 2 --max-failures 1 ${case})
   set_tests_properties(simulation_catches_${name} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ FAILED")
 endforeach()

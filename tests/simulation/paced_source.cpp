@@ -126,10 +126,10 @@ std::vector<Burst> DrawBursts(Scheduler& scheduler, int64_t end_offset, Duration
 
 // A burst's records were sent within the last 800 ms, or since the previous burst, as in a transaction. Some timestamps
 // are missing or come from a wrong clock.
-std::vector<int64_t> DrawTimestamps(Scheduler& scheduler, const std::vector<Burst>& bursts) {
-  const bool is_punctual = scheduler.DrawChance(0.6);
-  const double missing_fraction = scheduler.DrawChoice<double>({0, 0, 0, 0, 0, 0.1, 0.1, 1});
-  const double wrong_fraction = scheduler.DrawChoice<double>({0, 0, 0, 0, 0.02, 0.5, 1});
+std::vector<int64_t> DrawTimestamps(Scheduler& scheduler, const std::vector<Burst>& bursts, bool has_defects) {
+  const bool is_punctual = !has_defects || scheduler.DrawChance(0.6);
+  const double missing_fraction = !has_defects ? 0 : scheduler.DrawChoice<double>({0, 0, 0, 0, 0, 0.1, 0.1, 1});
+  const double wrong_fraction = !has_defects ? 0 : scheduler.DrawChoice<double>({0, 0, 0, 0, 0.02, 0.5, 1});
   const auto clock_error_ms = scheduler.DrawChoice<int64_t>({-8000, -500, 2000, 8000, 400'000'000'000});
   std::vector<int64_t> timestamps;
   int64_t previous_ms = kStartWallTimeMs;
@@ -154,7 +154,7 @@ class PacedSource final : public Source {
         scheduler_(scheduler),
         is_live_(options.is_live),
         has_timestamps_(options.has_timestamps),
-        is_bounded_(!is_live_ || (has_timestamps_ && scheduler.DrawChance(0.25))),
+        is_bounded_(!is_live_ || (has_timestamps_ && !options.is_punctual && scheduler.DrawChance(0.25))),
         idle_timeout_ms_(
             is_live_ && options.bursts.empty() && (!has_timestamps_ || scheduler.DrawChance(0.6)) ? kIdleTimeoutMs : 0),
         first_partition_count_(table.partitions.size()),
@@ -163,9 +163,9 @@ class PacedSource final : public Source {
       PartitionSchedule& partition = schedule_->emplace_back();
       partition.bursts = options.bursts.empty() ? DrawBursts(scheduler, end_offset, options.end_time)
                                                 : options.bursts.at(schedule_->size() - 1);
-      if (has_timestamps_) partition.timestamps = DrawTimestamps(scheduler, partition.bursts);
+      if (has_timestamps_) partition.timestamps = DrawTimestamps(scheduler, partition.bursts, !options.is_punctual);
     }
-    if (is_bounded_ || table.partitions.empty() || !options.bursts.empty()) return;
+    if (is_bounded_ || table.partitions.empty() || !options.bursts.empty() || options.is_punctual) return;
     first_partition_count_ = scheduler.DrawInteger(1, table.partitions.size());
     growth_time_ = scheduler.DrawDuration(Duration::zero(), options.end_time / 2);
   }

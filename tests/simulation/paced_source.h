@@ -33,6 +33,8 @@ struct PacingOptions {
   // With `is_live`: the table is in append order, with timestamps near the simulated wall time.
   bool has_timestamps = false;
   BurstTable bursts;  // If given, no partition appears later or becomes idle.
+  // With `has_timestamps`: all of them are right and recent, the table is unbounded, and no partition appears later.
+  bool is_punctual = false;
 };
 
 // Returns a source that delivers the table's records in bursts of simulated time. Both arguments must outlive it.

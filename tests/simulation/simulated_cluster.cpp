@@ -53,6 +53,7 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;
   if (scheduler_.DrawChance(0.3)) options.max_part_object_bytes = scheduler_.DrawInteger(256, 8192);
   if (scheduler_.DrawChance(0.3)) options.max_unpublished_bytes = 0;
+  options.bytes_per_writer = scheduler_.DrawChoice<size_t>({1, 512, 4096, options.bytes_per_writer});
   return options;
 }
 

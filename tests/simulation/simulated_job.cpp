@@ -10,6 +10,8 @@
 #include "checkpoint/manifest.h"
 #include "connectors/filesystem/file_sink.h"
 #include "connectors/sink_reader.h"
+#include "physical/node_properties.h"
+#include "physical/sink_order.h"
 #include "reference/driver/override_text.h"
 #include "simulation/simulated_sinks.h"
 
@@ -21,6 +23,20 @@ std::string DescribeDifference(const std::vector<std::string>& rows, const std::
   const bool is_unexpected = expected_row == expected_rows.end() || (row != rows.end() && *row < *expected_row);
   return fmt::format("{} rows instead of {}; {} {}", rows.size(), expected_rows.size(),
                      is_unexpected ? "unexpected" : "missing", is_unexpected ? *row : *expected_row);
+}
+
+TopicOptions DrawTopicOptions(Scheduler& scheduler, const LogicalPlan& plan, int table_index, bool has_punctual_input) {
+  TopicOptions options{scheduler.DrawChoice<uint32_t>({1, 2, 3, 7}), scheduler.DrawChance(0.5)};
+  if (HasSingleWindowOrder(plan, table_index)) options.max_disorder_ms = 0;
+  size_t scan_count = 0;
+  for (const Query& query : plan.queries) {
+    if (query.sink->table_index != table_index) continue;
+    if (ContainsStatefulNode(*query.root)) return options;
+    scan_count += CollectScans(*query.root).size();
+  }
+  options.keeps_input_order = scan_count == 1;
+  if (scan_count == 1 && has_punctual_input) options.max_disorder_ms = 1000;
+  return options;
 }
 
 }  // namespace
@@ -50,10 +66,11 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
   const bool has_archive = std::ranges::any_of(
       workload_.plan.queries, [&](const Query& query) { return UsesAppendOrder(*query.root, workload_.connectors); });
   const bool has_timestamps = is_live && (has_archive || scheduler.DrawChance(0.75));
+  const bool is_punctual = has_timestamps && scheduler.DrawChance(0.25);
   JobConnectors connectors;
   for (const auto& [table_index, table] : workload_.tables) {
     connectors.sources[table_index] =
-        CreatePacedSource(table, scheduler, {options.input_end_time, is_live, has_timestamps});
+        CreatePacedSource(table, scheduler, {options.input_end_time, is_live, has_timestamps, {}, is_punctual});
   }
   for (const auto& [table_index, format] : workload_.connectors.sinks) {
     TableDefinition table = *workload_.plan.tables[table_index];
@@ -61,11 +78,11 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
       table.options["sink.rolling-policy.rollover-interval"] = {"2 s"};
     OptionReader table_options(table);
     const bool is_file_sink = table_options.FindString("connector") == "filesystem" && scheduler.DrawChance(0.3);
-    const int max_shard_count = options.is_ordinary ? 32 : scheduler.DrawChoice<int>({1, 2, 3, 32, 32});
+    const TopicOptions topic_options = DrawTopicOptions(scheduler, workload_.plan, table_index, is_punctual);
     std::shared_ptr<const Sink> sink =
         is_file_sink ? CreateFileSinkOnStore(table_options,
                                              cluster_.storage().OpenStore(fmt::format("{}-{}", name(), table_index)))
-                     : CreateTransactionalSink(format, cluster_.sink_service(), max_shard_count);
+                     : CreateTransactionalSink(format, cluster_.sink_service(), topic_options);
     connectors.sinks[table_index] = CreateCheckedSink(std::move(sink), [this](uint64_t id) { CheckRelease(id); });
   }
   plan_ = std::make_shared<const PhysicalPlan>(

@@ -49,9 +49,9 @@ struct Topic {
     uint64_t checkpoint_id = 0;
   };
 
+  SimulatedPartitions partitions;
   std::string job_id;
   std::map<int, Shard> shards;
-  std::string staged_bytes;
   uint64_t complete_checkpoint_id = 0;
   int64_t complete_watermark = kMinWatermark;
 };
@@ -62,10 +62,12 @@ class TopicReader final : public SinkReader {
       : format_(std::move(format)), topic_(std::move(topic)) {}
 
   void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
-    format_->GetReader().ReadStaged(staged_bytes, consume);
+    format_->GetReader().ReadStaged(ExtractFormatBytes(staged_bytes), consume);
   }
 
-  void ReadCommitted(const PayloadConsumer& consume) const override { ReadStaged(topic_->staged_bytes, consume); }
+  void ReadCommitted(const PayloadConsumer& consume) const override {
+    ReadStaged(topic_->partitions.staged_bytes(), consume);
+  }
 
   std::optional<int64_t> ReadCompleteness(const std::string& /*job_id*/) const override {
     return topic_->complete_watermark;
@@ -78,8 +80,8 @@ class TopicReader final : public SinkReader {
 
 class TransactionalCommitter final : public SinkCommitter {
  public:
-  TransactionalCommitter(std::shared_ptr<Topic> topic, RemoteService& service, int max_shard_count)
-      : service_(service), max_shard_count_(max_shard_count), topic_(std::move(topic)) {}
+  TransactionalCommitter(std::shared_ptr<Topic> topic, RemoteService& service)
+      : service_(service), topic_(std::move(topic)) {}
 
   ClaimedDestination Claim(const SinkClaim& claim) const override {
     const uint64_t checkpoint_id = claim.history.last_checkpoint_id;
@@ -94,10 +96,6 @@ class TransactionalCommitter final : public SinkCommitter {
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
-    if (options.shard_index >= max_shard_count_) {
-      service_.scheduler().RecordViolation(
-          fmt::format("shard {} of {} is used", options.shard_index, max_shard_count_));
-    }
     // As in the Kafka sink, a takeover serves later transactions until one fails.
     auto producer = std::make_shared<std::optional<Topic::Shard>>();
     const Task prepare = [this, options, producer] {
@@ -143,7 +141,7 @@ class TransactionalCommitter final : public SinkCommitter {
             fmt::format("rows of checkpoint {} appeared after the completeness marker of checkpoint {}", checkpoint_id,
                         topic->complete_checkpoint_id));
       }
-      topic->staged_bytes += staged_bytes;
+      if (const auto violation = topic->partitions.AppendRows(staged_bytes)) scheduler.RecordViolation(*violation);
       topic->shards[index] = {shard.producer_epoch + 1, checkpoint_id};
       *is_committed = true;
     };
@@ -153,7 +151,6 @@ class TransactionalCommitter final : public SinkCommitter {
   }
 
   RemoteService& service_;
-  int max_shard_count_;
   std::shared_ptr<Topic> topic_;
 };
 
@@ -194,13 +191,13 @@ class CheckedCommitter final : public SinkCommitter {
 }  // namespace
 
 std::shared_ptr<const Sink> CreateTransactionalSink(const std::shared_ptr<const Sink>& format, RemoteService& service,
-                                                    int max_shard_count) {
-  const auto topic = std::make_shared<Topic>();
+                                                    const TopicOptions& options) {
+  const auto topic = std::make_shared<Topic>(Topic{SimulatedPartitions(options)});
   return std::make_shared<Sink>(
-      SinkProperties{.max_shard_count = max_shard_count, .server_monitor = std::make_shared<BrokerMonitor>(service)},
-      [format] { return format->CreateEncoder(); },
-      std::make_shared<TransactionalCommitter>(topic, service, max_shard_count),
-      std::make_shared<TopicReader>(format, topic));
+      SinkProperties{.partitioner = CreateTopicPartitioner(options),
+                     .server_monitor = std::make_shared<BrokerMonitor>(service)},
+      [format] { return CreateTopicEncoder(format->CreateEncoder()); },
+      std::make_shared<TransactionalCommitter>(topic, service), std::make_shared<TopicReader>(format, topic));
 }
 
 std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release) {

@@ -5,14 +5,15 @@
 
 #include "connectors/sink.h"
 #include "simulation/remote_service.h"
+#include "simulation/simulated_partitions.h"
 
 namespace lockstep {
 
 // A sink with the protocol of the Kafka sink: a unit and its shard's progress marker commit in one transaction, which a
-// later producer epoch fences. It records a violation if rows appear behind a completeness marker.
+// later producer epoch fences. It records a violation if rows appear behind a completeness marker, or out of order.
 // `format` supplies the encoding.
 std::shared_ptr<const Sink> CreateTransactionalSink(const std::shared_ptr<const Sink>& format, RemoteService& service,
-                                                    int max_shard_count);
+                                                    const TopicOptions& options);
 
 // Runs before the output or the marker of a checkpoint is released.
 using ReleaseCheck = std::function<void(uint64_t checkpoint_id)>;

@@ -12,6 +12,7 @@
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
+#include "cluster/publishing/sink_layouts.h"
 
 namespace lockstep {
 namespace {
@@ -30,6 +31,16 @@ constexpr Duration kPositionInterval = std::chrono::minutes(1);
 constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
 constexpr Duration kListingRetryDelay = std::chrono::milliseconds(500);
+
+proto::CheckpointCommit DescribeCommit(const proto::Manifest& manifest, uint64_t released_checkpoint_id) {
+  proto::CheckpointCommit commit;
+  commit.set_checkpoint_id(manifest.checkpoint_id());
+  commit.set_released_checkpoint_id(std::min(released_checkpoint_id, manifest.pending(0).checkpoint_id() - 1));
+  *commit.mutable_output_sources() = SelectOutputSources(manifest.pending(), manifest.checkpoint_id());
+  proto::PendingCheckpoint& checkpoint = *commit.mutable_output_sources()->rbegin();
+  if (std::ranges::none_of(checkpoint.sink_layouts(), &proto::SinkLayout::writer_count)) checkpoint.clear_parts();
+  return commit;
+}
 
 }  // namespace
 
@@ -76,8 +87,11 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
     HandlePart(node_index, report.part_saved());
   } else if (report.has_commit_request()) {
     commit_recorder_.HandleRequest(report.commit_request());
+    writer_barrier_.HandleRequest(report.commit_request());
+    ReleaseWriters();
   } else if (report.has_publish_progress()) {
     tracker_.HandleProgress(node_index, report.publish_progress());
+    ReleaseWriters();
     if (GetPublishedCheckpointId() >= restored_checkpoint_id_ && std::exchange(awaits_restored_output_, false))
       BeginCheckpoint();
     CheckDrained();
@@ -140,8 +154,10 @@ void AttemptCoordinator::ConfirmPartitions() {
   const uint64_t released_id = tracker_.GetReleasedCheckpointId();
   scope_.RunBlocking(
       [job = job_, parts = std::move(parts), released_id, record = GetRecord(),
+       bytes_per_writer = context_.options.bytes_per_writer,
        wall_time_ms = context_.environment.GetWallTimeMs()]() -> std::shared_ptr<const proto::Manifest> {
         auto manifest = std::make_shared<proto::Manifest>(BuildManifest(*job.manifest, parts, released_id, record));
+        AddSinkLayouts(*job.plan, *job.manifest, parts, bytes_per_writer, *manifest);
         SetAvailableTimes(job.outage_monitors, wall_time_ms, *manifest);
         return HasPassedNewPartitions(*job.plan, *job.manifest, *manifest) ? nullptr : manifest;
       },
@@ -183,15 +199,7 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   RecordPositions();
   proto::Command command;
   command.set_attempt_id(attempt_id_);
-  command.mutable_commit_checkpoint()->set_checkpoint_id(job_.manifest->checkpoint_id());
-  command.mutable_commit_checkpoint()->set_released_checkpoint_id(released_checkpoint_id);
-  const auto merges_parts = [&](const Query& query) {
-    return query.NeedsOrderedPublication() ||
-           job_.plan->connectors.sinks.at(query.sink->table_index)->GetProperties().max_shard_count < node_count_;
-  };
-  if (std::ranges::any_of(job_.plan->logical_plan.queries, merges_parts)) {
-    *command.mutable_commit_checkpoint()->mutable_parts() = job_.manifest->pending().rbegin()->parts();
-  }
+  *command.mutable_commit_checkpoint() = DescribeCommit(*job_.manifest, released_checkpoint_id);
   send_command_(command);
   scope_.RunBlocking(
       [store = context_.store, record = GetRecord()] {
@@ -220,6 +228,11 @@ Duration AttemptCoordinator::ChoosePause(Duration checkpoint_duration) {
                             job_.manifest->checkpoint_id() >= restored_checkpoint_id_ + kMaxUnconfirmedCheckpointCount;
   if (awaits_restored_output_) return std::min(pause, kRestoredOutputTimeout);
   return std::min(pause, std::max(kMinRecoveryPause, (now - first_checkpoint_time_) / kRecoveryPauseDivisor));
+}
+
+void AttemptCoordinator::ReleaseWriters() {
+  const proto::SinkCommits receipts = writer_barrier_.TakeReceipts(tracker_);
+  if (!receipts.barriers().empty()) SendReceipts(receipts);
 }
 
 void AttemptCoordinator::SendReceipts(const proto::SinkCommits& receipts) {

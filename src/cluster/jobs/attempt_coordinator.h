@@ -13,6 +13,7 @@
 #include "cluster/publishing/commit_recorder.h"
 #include "cluster/publishing/completeness_tracker.h"
 #include "cluster/publishing/offset_committer.h"
+#include "cluster/publishing/writer_barrier.h"
 
 namespace lockstep {
 
@@ -70,6 +71,7 @@ class AttemptCoordinator {
   void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
   Duration ChoosePause(Duration checkpoint_duration);
+  void ReleaseWriters();
   void SendReceipts(const proto::SinkCommits& receipts);
   void RecordPositions();
   void CheckDrained();
@@ -88,6 +90,7 @@ class AttemptCoordinator {
   Callbacks callbacks_;
   CommitRecorder commit_recorder_;
   CompletenessTracker tracker_;
+  WriterBarrier writer_barrier_;
   OffsetCommitter offset_committer_;
 
   bool is_checkpointing_ = false;

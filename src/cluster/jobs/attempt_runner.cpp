@@ -11,6 +11,7 @@
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/input_validation.h"
+#include "cluster/publishing/sink_layouts.h"
 #include "formats/compression.h"
 #include "job_change/due_results.h"
 #include "job_change/separate_scopes.h"
@@ -23,13 +24,13 @@ struct AttemptRunner::Restoration {
   proto::Manifest manifest;
   Assignment assignment;
   RestoredState state;
-  std::map<uint64_t, PartIndexes> unpublished_parts;  // Of the shards that the node owns, by checkpoint id.
+  PartIndexes unpublished_parts;  // Of the shards that the node owns.
 
   void ReadUnpublishedParts(ObjectStore& store, int node_index, int node_count) {
     for (const proto::PendingCheckpoint& pending : manifest.pending()) {
       for (const proto::PartReference& part : pending.parts()) {
         if (!OwnsShard(part.shard_index(), node_index, node_count)) continue;
-        unpublished_parts[pending.checkpoint_id()][part.shard_index()] = ReadPartIndex(store, part);
+        unpublished_parts[{pending.checkpoint_id(), part.shard_index()}] = ReadPartIndex(store, part);
       }
     }
   }
@@ -134,17 +135,18 @@ void AttemptRunner::Launch(Restoration restoration) {
                      OutputPublisher::Callbacks{[this] { HandlePublishProgress(); }, request_commits,
                                                 [this](const proto::Failure& failure) { Fail(failure); }});
   publisher_->HandleReceipts(std::exchange(early_receipts_, {}));
-  for (const proto::PendingCheckpoint& pending : restoration.manifest.pending()) {
-    PartIndexes& indexes = restoration.unpublished_parts[pending.checkpoint_id()];
-    for (const proto::PartReference& part : pending.parts()) {
-      const auto index = indexes.find(part.shard_index());
-      if (index == indexes.end()) continue;
-      collector_->RetainOutput(pending.checkpoint_id(), part, index->second);
-    }
-    if (pending.checkpoint_id() > start_.published_checkpoint_id())
-      publisher_->AddCheckpoint(pending, std::move(indexes));
-  }
   if (awaits_first_output_ && !restoration.manifest.is_final()) publisher_->PrepareSinks();
+  for (const proto::PendingCheckpoint& pending : restoration.manifest.pending()) {
+    const uint64_t checkpoint_id = pending.checkpoint_id();
+    PartIndexes indexes;
+    for (const proto::PartReference& part : pending.parts()) {
+      auto index = restoration.unpublished_parts.extract({checkpoint_id, part.shard_index()});
+      if (index) collector_->RetainOutput(checkpoint_id, part, index.mapped());
+      indexes.insert(std::move(index));
+    }
+    if (checkpoint_id > start_.published_checkpoint_id() && !pending.is_published())
+      publisher_->AddCheckpoint(SelectOutputSources(restoration.manifest.pending(), checkpoint_id), std::move(indexes));
+  }
   try {
     // After the final checkpoint only its output remains to be published.
     if (!restoration.manifest.is_final()) LaunchEngine(restoration);
@@ -257,10 +259,7 @@ void AttemptRunner::SendFrame(int node_index, std::string frame) {
 void AttemptRunner::StageOutput(OutputSegment segment) {
   auto shared = std::make_shared<OutputSegment>(std::move(segment));
   scope_.Post([this, shared] {
-    const int destination = shared->query_index == OutputSegment::kAuditIndex
-                                ? kAuditDestination
-                                : compiled_plan_.plan->logical_plan.queries[shared->query_index].sink->table_index;
-    stager_->AddOutput(shared->checkpoint_id, destination, std::move(shared->staged_bytes));
+    stager_->AddOutput(std::move(*shared));
     UpdateBackpressure();
   });
 }
@@ -302,6 +301,7 @@ void AttemptRunner::ReportEndOfInput() {
 void AttemptRunner::HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part) {
   proto::Report report;
   *report.mutable_part_saved() = DescribePart(snapshot, part);
+  DescribeSortedOutputs(*compiled_plan_.plan, part.index, *report.mutable_part_saved());
   const EngineMetrics metrics = engine_->GetMetrics();
   proto::JobStatistics& statistics = *report.mutable_part_saved()->mutable_statistics();
   statistics.set_peak_open_group_count(metrics.peak_open_group_count);
@@ -316,10 +316,7 @@ void AttemptRunner::HandleCommit(const proto::CheckpointCommit& commit) {
   LOCKSTEP_CHECK(!entry.empty(), "checkpoint {} was committed without this node's part", commit.checkpoint_id());
   SavedPart& part = entry.mapped();
   committed_checkpoint_id_ = commit.checkpoint_id();
-  proto::PendingCheckpoint checkpoint;
-  checkpoint.set_checkpoint_id(commit.checkpoint_id());
-  *checkpoint.mutable_parts() = commit.parts();
-  publisher_->AddCheckpoint(std::move(checkpoint), {{channel_.node_index(), part.index}});
+  publisher_->AddCheckpoint(commit.output_sources(), {{{commit.checkpoint_id(), channel_.node_index()}, part.index}});
   collector_->RetainOutput(commit.checkpoint_id(), part.reference, part.index);
   collector_->Collect(commit, std::move(part.state_keys));
   HandlePublishProgress();

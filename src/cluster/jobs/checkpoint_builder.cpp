@@ -7,6 +7,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/scope_history.h"
 #include "checkpoint/sink_destinations.h"
+#include "cluster/publishing/sink_layouts.h"
 #include "common/error.h"
 #include "types/order_key.h"
 
@@ -91,8 +92,11 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   manifest.set_holds_results(previous.holds_results() && std::ranges::any_of(parts, &proto::PartSaved::has_shared_log));
   AddStatistics(parts, *manifest.mutable_statistics());
 
-  for (const proto::PendingCheckpoint& pending : previous.pending()) {
-    if (pending.checkpoint_id() > released_checkpoint_id && !pending.parts().empty()) *manifest.add_pending() = pending;
+  const uint64_t unneeded_checkpoint_id = FindLastUnneededCheckpoint(previous.pending(), released_checkpoint_id);
+  for (proto::PendingCheckpoint pending : previous.pending()) {
+    if (pending.checkpoint_id() <= unneeded_checkpoint_id || !HasOutput(pending)) continue;
+    if (pending.checkpoint_id() <= released_checkpoint_id) pending.set_is_published(true);
+    *manifest.add_pending() = std::move(pending);
   }
   proto::PendingCheckpoint& pending = *manifest.add_pending();
   pending.set_checkpoint_id(manifest.checkpoint_id());

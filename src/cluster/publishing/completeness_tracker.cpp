@@ -115,6 +115,12 @@ uint64_t CompletenessTracker::GetReleasedCheckpointId() const {
   return std::ranges::min_element(destinations_, {}, &Destination::checkpoint_id)->checkpoint_id;
 }
 
+uint64_t CompletenessTracker::GetPublishedCheckpointId(int table_index) const {
+  const auto sink = std::ranges::find(destinations_, table_index, &Destination::destination_id);
+  LOCKSTEP_CHECK(sink != destinations_.end(), "table {} is not a sink", table_index);
+  return sink->checkpoint_id;
+}
+
 bool CompletenessTracker::IsComplete() const {
   return GetReleasedCheckpointId() == manifest_->checkpoint_id() &&
          std::ranges::none_of(destinations_, &Destination::is_writing);

@@ -34,6 +34,7 @@ class CompletenessTracker {
 
   // All output up to this checkpoint is published.
   uint64_t GetReleasedCheckpointId() const;
+  uint64_t GetPublishedCheckpointId(int table_index) const;  // Likewise for one sink.
 
   // Whether the output and the markers of the manifest's checkpoint are visible.
   bool IsComplete() const;

@@ -27,6 +27,11 @@ constexpr uint64_t kMaxUnpublishedCheckpointCount = 64;
 // Publishers hold up to a file or a few segments each, and together get this part of the memory limit.
 constexpr uint64_t kMaxHeldBytes = uint64_t{12} << 20;
 constexpr uint64_t kMemoryShareDivisor = 16;
+// Each merge of sorted runs adds a buffer of this part.
+constexpr size_t kMergeShareDivisor = 64;
+constexpr size_t kMinMergeBufferBytes = size_t{2} << 20;
+constexpr size_t kMaxMergeBufferBytes = size_t{64} << 20;
+constexpr size_t kMaxConcurrentReadCount = 16;  // Of part indexes.
 // A sink that blocks stops counting after this time, so that it does not block the others.
 constexpr Duration kReservationTimeout = std::chrono::seconds(1);
 constexpr std::chrono::seconds kMinReportedDelay{5};
@@ -49,57 +54,72 @@ OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const Phy
       baselines_(ComputeMarkerBaselines(*plan_, job, manifest)),
       node_index_(node_index),
       node_count_(node_count),
+      merge_buffer_bytes_(std::clamp(context.options.engine.memory_limit / kMergeShareDivisor, kMinMergeBufferBytes,
+                                     kMaxMergeBufferBytes)),
       confirm_ownership_(CreateOwnershipCheck(context.store, context.environment, job)),
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {
   for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
   std::map<int, std::set<int>> groups = GroupTablesByDestination(job_);
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
-    destinations_.at(table_index).shard_count = sink->GetProperties().max_shard_count;
+    destinations_.at(table_index).is_partitioned = sink->GetProperties().partitioner != nullptr;
     groups[table_index].insert(table_index);
     destinations_.at(table_index).shared_table_indexes = groups[table_index];
     if (sink->GetProperties().records_checkpoints) destinations_.at(table_index).recorded_checkpoint_id = 0;
   }
-  for (const Query& query : plan_->logical_plan.queries) {
-    destinations_.at(query.sink->table_index).is_ordered |= query.NeedsOrderedPublication();
+}
+
+bool OutputPublisher::IsOwnShard(int destination_id, int shard_index) const {
+  return destinations_.at(destination_id).is_partitioned
+             ? OwnsWriter(destination_id, shard_index, node_index_, node_count_)
+             : OwnsShard(shard_index, node_index_, node_count_);
+}
+
+bool OutputPublisher::HasOwnWriter(const proto::PendingCheckpoint& checkpoint) const {
+  for (const auto& [destination_id, destination] : destinations_) {
+    if (!destination.is_partitioned) continue;
+    const proto::SinkLayout* layout = FindSinkLayout(checkpoint, destination_id);
+    for (int index = 0; std::cmp_less(index, layout != nullptr ? layout->writer_count() : kMaxWriterCount); ++index) {
+      if (IsOwnShard(destination_id, index)) return true;
+    }
   }
+  return false;
 }
 
-std::optional<int> OutputPublisher::FindOwnShard(int destination_id, uint32_t part_index) const {
-  const int shard_count = destinations_.at(destination_id).shard_count;
-  const int shard_index = static_cast<int>(part_index) % shard_count;
-  // A key changes its shard when the node count changes. Only one queue for all shards keeps its checkpoints in order.
-  const int publisher_index = destinations_.at(destination_id).is_ordered
-                                  ? destination_id % node_count_
-                                  : GetPublisherIndex(destination_id, shard_index, shard_count, node_count_);
-  if (publisher_index != node_index_) return std::nullopt;
-  return shard_index;
-}
-
-void OutputPublisher::AddCheckpoint(proto::PendingCheckpoint checkpoint, PartIndexes indexes) {
-  const auto is_unneeded = [&](const proto::PartReference& part) {
-    return indexes.contains(part.shard_index()) || std::ranges::none_of(destinations_, [&](const auto& item) {
-             return FindOwnShard(item.first, part.shard_index()).has_value();
-           });
-  };
-  auto& parts = *checkpoint.mutable_parts();
-  parts.erase(std::remove_if(parts.begin(), parts.end(), is_unneeded), parts.end());
-  if (parts.empty() && unread_checkpoints_.empty()) return AddUnits(checkpoint, std::move(indexes));
-  unread_checkpoints_.emplace_back(std::move(checkpoint), std::move(indexes));
+void OutputPublisher::AddCheckpoint(PendingCheckpoints sources, PartIndexes indexes) {
+  const bool needs_all_parts = HasOwnWriter(*sources.rbegin());
+  bool has_unread_parts = false;
+  for (proto::PendingCheckpoint& source : sources) {
+    EraseIf(*source.mutable_parts(), [&](const proto::PartReference& part) {
+      return !needs_all_parts || indexes.contains({source.checkpoint_id(), part.shard_index()});
+    });
+    has_unread_parts |= !source.parts().empty();
+  }
+  if (!has_unread_parts && unread_checkpoints_.empty()) return AddUnits(sources, indexes);
+  unread_checkpoints_.push_back(
+      std::make_shared<UnreadCheckpoint>(UnreadCheckpoint{std::move(sources), std::move(indexes)}));
   if (unread_checkpoints_.size() == 1) ReadIndexes();
 }
 
 void OutputPublisher::ReadIndexes() {
-  scope_.RunBlocking(
-      [store = context_.store, unread = unread_checkpoints_.front()]() mutable {
-        auto& [checkpoint, indexes] = unread;
-        for (const proto::PartReference& part : checkpoint.parts()) {
-          indexes[part.shard_index()] = ReadPartIndex(*store, part);
-        }
-        return std::move(indexes);
-      },
-      [this](const PartIndexes& indexes) {
-        AddUnits(unread_checkpoints_.front().first, indexes);
+  const std::shared_ptr<UnreadCheckpoint> unread = unread_checkpoints_.front();
+  // Each task fills other entries of the map.
+  const auto parts = std::make_shared<std::vector<std::pair<const proto::PartReference*, proto::PartIndex*>>>();
+  for (const proto::PendingCheckpoint& source : unread->sources) {
+    for (const proto::PartReference& part : source.parts())
+      parts->emplace_back(&part, &unread->indexes[{source.checkpoint_id(), part.shard_index()}]);
+  }
+  std::vector<Task> reads;
+  for (size_t first_index = 0; first_index < std::min(parts->size(), kMaxConcurrentReadCount); ++first_index) {
+    reads.emplace_back([store = context_.store, unread, parts, first_index] {
+      for (size_t index = first_index; index < parts->size(); index += kMaxConcurrentReadCount)
+        *(*parts)[index].second = ReadPartIndex(*store, *(*parts)[index].first);
+    });
+  }
+  scope_.RunAllBlocking(
+      std::move(reads),
+      [this, unread] {
+        AddUnits(unread->sources, unread->indexes);
         unread_checkpoints_.pop_front();
         if (!unread_checkpoints_.empty()) ReadIndexes();
         callbacks_.on_progress();
@@ -107,81 +127,85 @@ void OutputPublisher::ReadIndexes() {
       callbacks_.on_failure);
 }
 
-// A unit has the same segments in the same order in every attempt, which its progress marker relies on.
-void OutputPublisher::AddUnits(const proto::PendingCheckpoint& checkpoint, PartIndexes indexes) {
-  const uint64_t checkpoint_id = checkpoint.checkpoint_id();
-  std::map<std::pair<int, int>, QueuedUnit> units;  // By destination id and shard index.
-  for (auto& [part_index, index] : indexes) {
-    EraseIf(*index.mutable_outputs(), [&](const proto::StagedOutput& output) {
-      return std::ranges::count(checkpoint.skipped_sink_indexes(), output.destination()) != 0;
-    });
-    for (const proto::StagedOutput& output : index.outputs()) {
-      const std::optional<int> shard_index = FindOwnShard(output.destination(), part_index);
-      if (!shard_index) continue;
-      QueuedUnit& queued = units[{output.destination(), *shard_index}];
-      queued.shard_index = *shard_index;
-      queued.unit.checkpoint_id = checkpoint_id;
-      queued.unit.writer_index =
-          static_cast<int>(std::ranges::count_if(index.outputs(), [&](const proto::StagedOutput& other) {
-            return other.destination() < output.destination() &&
-                   destinations_.at(output.destination()).shared_table_indexes.contains(other.destination());
-          }));
-      queued.enqueue_time = context_.environment.GetMonotonicTime();
-      for (const proto::Extent& segment : output.segments()) {
-        queued.byte_count += segment.size();
-        queued.unit.segment_loaders.emplace_back(
-            [store = context_.store, segment] { return ReadExtent(*store, segment); });
-      }
-    }
-  }
+void OutputPublisher::AddUnits(const PendingCheckpoints& sources, const PartIndexes& indexes) {
+  const uint64_t checkpoint_id = sources.rbegin()->checkpoint_id();
+  const std::vector<PendingUnit> units =
+      ListPendingUnits([store = context_.store](const proto::Extent& extent) { return ReadExtent(*store, extent); },
+                       plan_->connectors, sources, indexes, std::bind_front(&OutputPublisher::IsOwnShard, this));
   proto::SinkCommits request;
-  for (auto& [key, queued] : units) {
-    Destination& destination = destinations_.at(key.first);
-    if (checkpoint_id > destination.recorded_checkpoint_id) {
-      proto::SinkCommits::Entry& entry = *request.add_entries();
-      entry.set_table_index(key.first);
-      entry.set_checkpoint_id(checkpoint_id);
-    }
-    destination.units.push_back(std::move(queued));
+  for (const PendingUnit& unit : units) {
+    Destination& destination = destinations_.at(unit.destination_id);
+    const auto fill_entry = [&](proto::SinkCommits::Entry& entry, uint64_t requested_id) {
+      entry.set_table_index(unit.destination_id);
+      entry.set_checkpoint_id(requested_id);
+    };
+    if (checkpoint_id > destination.recorded_checkpoint_id) fill_entry(*request.add_entries(), checkpoint_id);
+    if (unit.preceding_checkpoint_id > destination.barrier_checkpoint_id)
+      fill_entry(*request.add_barriers(), unit.preceding_checkpoint_id);
+    const auto table_number = std::ranges::count_if(units, [&](const PendingUnit& other) {
+      return other.shard_index == unit.shard_index && other.destination_id < unit.destination_id &&
+             destination.shared_table_indexes.contains(other.destination_id);
+    });
+    destination.units.push_back(
+        {checkpoint_id, unit, static_cast<int>(table_number), context_.environment.GetMonotonicTime()});
     ++unit_count_;
-    if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(key.first);
+    if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(unit.destination_id);
   }
-  if (!request.entries().empty()) callbacks_.request_commits(std::move(request));
+  if (!request.entries().empty() || !request.barriers().empty()) callbacks_.request_commits(std::move(request));
 }
 
 void OutputPublisher::HandleReceipts(const proto::SinkCommits& receipts) {
   for (const proto::SinkCommits::Entry& entry : receipts.entries()) {
-    const auto found = destinations_.find(entry.table_index());
-    if (found == destinations_.end()) continue;
-    Destination& destination = found->second;
+    Destination& destination = destinations_.at(entry.table_index());
     destination.recorded_checkpoint_id = entry.checkpoint_id();
     destination.receipt = {entry.merges_output(), entry.published_checkpoint_id()};
-    if (std::exchange(destination.awaits_receipt, false)) EnqueueDestination(entry.table_index());
+  }
+  for (const proto::SinkCommits::Entry& entry : receipts.barriers()) {
+    uint64_t& checkpoint_id = destinations_.at(entry.table_index()).barrier_checkpoint_id;
+    checkpoint_id = std::max(checkpoint_id, entry.checkpoint_id());
+  }
+  for (auto& [destination_id, destination] : destinations_) {
+    if (std::exchange(destination.awaits_receipt, false)) EnqueueDestination(destination_id);
   }
 }
 
 void OutputPublisher::PrepareSinks() {
-  for (auto& [destination_id, destination] : destinations_) {
-    const std::optional<int> shard_index = FindOwnShard(destination_id, node_index_);
-    if (destination_id < 0 || !shard_index || !destination.units.empty()) continue;
+  for (const auto& [table_index, sink] : plan_->connectors.sinks) {
+    Destination& destination = destinations_.at(table_index);
+    LOCKSTEP_CHECK(destination.units.empty(), "sink {} is prepared after its first unit", table_index);
+    std::vector<Task> tasks;
+    if (const int index = destination.is_partitioned ? 0 : node_index_; IsOwnShard(table_index, index))
+      tasks.emplace_back([plan = plan_, publisher = GetPublisher(table_index, index)] { publisher->Prepare(); });
+    // No checkpoint has more writers than nodes.
+    const uint32_t writer_count = destination.is_partitioned ? std::min(job_.shard_count(), kMaxWriterCount) : 0;
+    for (int index = 1; std::cmp_less(index, writer_count); ++index) {
+      if (!IsOwnShard(table_index, index)) continue;
+      tasks.emplace_back(
+          [plan = plan_, publisher = GetPublisher(table_index, index)] { publisher->FenceEarlierPublishers(); });
+    }
+    if (tasks.empty()) continue;
     destination.is_preparing = true;
-    const Task finish_preparation = [this, destination_id, &destination] {
+    const Task finish_preparation = [this, table_index, &destination] {
       destination.is_preparing = false;
-      if (!destination.units.empty()) EnqueueDestination(destination_id);
+      if (!destination.units.empty()) EnqueueDestination(table_index);
     };
-    // Publish meets a lasting error again, and reports it.
-    scope_.RunBlocking([plan = plan_, publisher = GetPublisher(destination_id, *shard_index)] { publisher->Prepare(); },
-                       finish_preparation, [finish_preparation](const proto::Failure&) { finish_preparation(); });
+    // Publish meets a lasting error again, and reports it. It also fences each writer that has pending output.
+    scope_.RunBlocking(
+        [tasks = std::move(tasks)] {
+          for (const Task& task : tasks) task();
+        },
+        finish_preparation, [finish_preparation](const proto::Failure&) { finish_preparation(); });
   }
 }
 
 proto::PublishProgress OutputPublisher::GetProgress(uint64_t committed_checkpoint_id) const {
-  const uint64_t queued_id =
-      unread_checkpoints_.empty() ? committed_checkpoint_id : unread_checkpoints_.front().first.checkpoint_id() - 1;
+  const uint64_t queued_id = unread_checkpoints_.empty()
+                                 ? committed_checkpoint_id
+                                 : unread_checkpoints_.front()->sources.rbegin()->checkpoint_id() - 1;
   proto::PublishProgress progress;
   for (const auto& [destination_id, destination] : destinations_) {
     const std::deque<QueuedUnit>& units = destination.units;
-    progress.add_checkpoint_ids(units.empty() ? queued_id : units.front().unit.checkpoint_id - 1);
+    progress.add_checkpoint_ids(units.empty() ? queued_id : units.front().checkpoint_id - 1);
   }
   return progress;
 }
@@ -189,7 +213,7 @@ proto::PublishProgress OutputPublisher::GetProgress(uint64_t committed_checkpoin
 uint64_t OutputPublisher::GetUnpublishedBytes() const {
   uint64_t byte_count = 0;
   for (const auto& [destination_id, destination] : destinations_) {
-    for (const QueuedUnit& queued : destination.units) byte_count += queued.byte_count;
+    for (const QueuedUnit& queued : destination.units) byte_count += queued.unit.byte_count;
   }
   return byte_count;
 }
@@ -218,19 +242,12 @@ void OutputPublisher::AddMetrics(proto::AttemptMetrics& metrics) const {
 bool OutputPublisher::IsBacklogged(uint64_t committed_checkpoint_id) const {
   uint64_t byte_count = 0;
   for (const auto& [destination_id, destination] : destinations_) {
-    // An ordered destination queues the shards of all nodes, and `max_unpublished_bytes` limits the output of one node.
-    std::map<int, uint64_t> shard_byte_counts;
-    uint64_t max_shard_byte_count = 0;
     std::set<uint64_t> checkpoint_ids;
     for (const QueuedUnit& queued : destination.units) {
-      checkpoint_ids.insert(queued.unit.checkpoint_id);
-      if (queued.unit.checkpoint_id >= committed_checkpoint_id) continue;
-      uint64_t& shard_byte_count = shard_byte_counts[destination.is_ordered ? queued.shard_index : 0];
-      shard_byte_count += queued.byte_count;
-      max_shard_byte_count = std::max(max_shard_byte_count, shard_byte_count);
+      checkpoint_ids.insert(queued.checkpoint_id);
+      if (queued.checkpoint_id < committed_checkpoint_id) byte_count += queued.unit.byte_count;
     }
     if (checkpoint_ids.size() > kMaxUnpublishedCheckpointCount) return true;
-    byte_count += max_shard_byte_count;
   }
   return byte_count > context_.options.max_unpublished_bytes;
 }
@@ -267,20 +284,15 @@ void OutputPublisher::StartWaitingDestinations() {
   while (!waiting_destination_ids_.empty()) {
     const int destination_id = waiting_destination_ids_.front();
     Destination& destination = destinations_.at(destination_id);
-    if (destination.units.front().unit.checkpoint_id > destination.recorded_checkpoint_id) {
+    const QueuedUnit& queued = destination.units.front();
+    if (queued.checkpoint_id > destination.recorded_checkpoint_id ||
+        queued.unit.preceding_checkpoint_id > destination.barrier_checkpoint_id) {
       destination.awaits_receipt = true;
       waiting_destination_ids_.pop_front();
       continue;
     }
-    const std::deque<QueuedUnit>& units = destination.units;
-    uint64_t byte_count = std::min(units.front().byte_count, kMaxHeldBytes);
-    // Within a checkpoint each key has one shard, so the shards of an ordered destination need no order.
-    size_t count = 1;
-    while (destination.is_ordered && count < units.size() &&
-           units[count].unit.checkpoint_id == units.front().unit.checkpoint_id &&
-           byte_count + units[count].byte_count <= kMaxHeldBytes) {
-      byte_count += units[count++].byte_count;
-    }
+    const uint64_t byte_count =
+        std::min(queued.unit.byte_count, kMaxHeldBytes + (destination.is_partitioned ? 2 * merge_buffer_bytes_ : 0));
     const uint64_t max_bytes = context_.options.engine.memory_limit / kMemoryShareDivisor;
     if (reserved_bytes_ != 0 && reserved_bytes_ + byte_count > max_bytes) return;
     waiting_destination_ids_.pop_front();
@@ -290,26 +302,26 @@ void OutputPublisher::StartWaitingDestinations() {
       StartWaitingDestinations();
     };
     scope_.PostDelayed(kReservationTimeout, release_bytes);
-    PublishFirstUnits(destination_id, count, release_bytes);
+    PublishFirstUnit(destination_id, release_bytes);
   }
 }
 
-void OutputPublisher::PublishFirstUnits(int destination_id, size_t count, const Task& release_bytes) {
+void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_bytes) {
   Destination& destination = destinations_.at(destination_id);
-  std::vector<Task> publications;
-  for (size_t index = 0; index < count; ++index) {
-    QueuedUnit& queued = destination.units[index];
-    queued.unit.receipt = destination.receipt;
-    // A publisher may refer to its sink, which the plan owns.
-    publications.emplace_back([plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index),
-                               unit = queued.unit] { publisher->Publish(unit); });
-  }
-  scope_.RunAllBlocking(
-      std::move(publications),
-      [this, destination_id, &destination, count, release_bytes] {
+  const QueuedUnit& queued = destination.units.front();
+  scope_.RunBlocking(
+      // A publisher may refer to its sink, which the plan owns.
+      [plan = plan_, publisher = GetPublisher(destination_id, queued.unit.shard_index), queued,
+       receipt = destination.receipt, buffer_bytes = merge_buffer_bytes_] {
+        OutputUnit unit = queued.unit.open({.buffer_bytes = buffer_bytes, .writes_partition_keys = true});
+        unit.writer_index = queued.table_number;
+        unit.receipt = receipt;
+        publisher->Publish(unit);
+      },
+      [this, destination_id, &destination, release_bytes] {
         destination.failure_count = 0;
-        destination.units.erase(destination.units.begin(), destination.units.begin() + static_cast<ptrdiff_t>(count));
-        unit_count_ -= count;
+        destination.units.pop_front();
+        --unit_count_;
         if (!destination.units.empty()) waiting_destination_ids_.push_back(destination_id);
         release_bytes();
         callbacks_.on_progress();

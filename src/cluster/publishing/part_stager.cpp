@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/store_layout.h"
 #include "connectors/sink_committer.h"
 
 namespace lockstep {
@@ -20,12 +21,22 @@ std::unique_ptr<UploadQueue> CreateUploadQueue(std::shared_ptr<ObjectStore> stor
   return upload_count == 0 ? nullptr : std::make_unique<UploadQueue>(std::move(store), environment, upload_count);
 }
 
-void ValidateOutput(const PhysicalPlan& plan, const OutputBuffers& buffers) {
-  for (const auto& [destination, segments] : buffers) {
-    if (destination < 0) continue;
-    for (const std::string& segment : segments)
-      plan.connectors.sinks.at(destination)->GetCommitter().ValidateStaged(segment);
+// Validates the rows, and sorts those of partitioned sinks. Blocks.
+OutputBuffers PrepareOutput(const PhysicalPlan& plan, int node_index,
+                            std::map<int, std::vector<OutputSegment>> output) {
+  OutputBuffers buffers;
+  for (auto& [destination, segments] : output) {
+    if (destination >= 0) {
+      const Sink& sink = *plan.connectors.sinks.at(destination);
+      for (const OutputSegment& segment : segments) sink.GetCommitter().ValidateStaged(segment.staged_bytes);
+      if (const auto& partitioner = sink.GetProperties().partitioner) {
+        buffers.runs[destination] = SortOutput(std::move(segments), *partitioner, node_index);
+        continue;
+      }
+    }
+    for (OutputSegment& segment : segments) buffers.pieces[destination].push_back(std::move(segment.staged_bytes));
   }
+  return buffers;
 }
 
 }  // namespace
@@ -33,6 +44,7 @@ void ValidateOutput(const PhysicalPlan& plan, const OutputBuffers& buffers) {
 PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
                        int node_index, size_t memory_limit, Callbacks callbacks)
     : plan_(std::move(plan)),
+      node_index_(node_index),
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       writer_(std::make_shared<PartWriter>(
@@ -46,12 +58,14 @@ PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan>
   }
 }
 
-void PartStager::AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes) {
-  if (staged_bytes.empty()) return;
-  CheckpointOutput& output = outputs_[checkpoint_id];
-  output.byte_count += staged_bytes.size();
-  buffered_bytes_ += staged_bytes.size();
-  output.buffers[destination].push_back(std::move(staged_bytes));
+void PartStager::AddOutput(OutputSegment segment) {
+  const int destination = segment.query_index == OutputSegment::kAuditIndex
+                              ? kAuditDestination
+                              : plan_->logical_plan.queries[segment.query_index].sink->table_index;
+  CheckpointOutput& output = outputs_[segment.checkpoint_id];
+  output.byte_count += segment.GetByteSize();
+  buffered_bytes_ += segment.GetByteSize();
+  output.segments[destination].push_back(std::move(segment));
   StartNextWrite();
 }
 
@@ -76,9 +90,9 @@ void PartStager::WriteSnapshot() {
   snapshots_.pop_front();
   CheckpointOutput output = TakeOutput(snapshot->checkpoint_id);
   scope_.RunBlocking(
-      [plan = plan_, writer = writer_, snapshot, buffers = std::move(output.buffers)]() mutable {
-        ValidateOutput(*plan, buffers);
-        return writer->WriteSnapshot(*snapshot, std::move(buffers));
+      [plan = plan_, writer = writer_, node_index = node_index_, snapshot,
+       segments = std::move(output.segments)]() mutable {
+        return writer->WriteSnapshot(*snapshot, PrepareOutput(*plan, node_index, std::move(segments)));
       },
       [this, snapshot, byte_count = output.byte_count](SavedPart part) {
         callbacks_.on_part_saved(*snapshot, std::move(part));
@@ -91,9 +105,9 @@ void PartStager::WriteOutput(uint64_t checkpoint_id) {
   is_writing_ = true;
   CheckpointOutput output = TakeOutput(checkpoint_id);
   scope_.RunBlocking(
-      [plan = plan_, writer = writer_, checkpoint_id, buffers = std::move(output.buffers)]() mutable {
-        ValidateOutput(*plan, buffers);
-        writer->WriteOutput(checkpoint_id, std::move(buffers));
+      [plan = plan_, writer = writer_, node_index = node_index_, checkpoint_id,
+       segments = std::move(output.segments)]() mutable {
+        writer->WriteOutput(checkpoint_id, PrepareOutput(*plan, node_index, std::move(segments)));
       },
       [this, byte_count = output.byte_count] { FinishWrite(byte_count); }, callbacks_.on_failure);
 }

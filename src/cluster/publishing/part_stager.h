@@ -23,7 +23,7 @@ class PartStager {
   PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
              int node_index, size_t memory_limit, Callbacks callbacks);
 
-  void AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes);
+  void AddOutput(OutputSegment segment);
   void AddSnapshot(NodeSnapshot snapshot);
 
   // Whether the store is too slow for the rate of output.
@@ -31,7 +31,7 @@ class PartStager {
 
  private:
   struct CheckpointOutput {
-    OutputBuffers buffers;
+    std::map<int, std::vector<OutputSegment>> segments;  // By destination.
     size_t byte_count = 0;
   };
 
@@ -42,6 +42,7 @@ class PartStager {
   void FinishWrite(size_t byte_count);
 
   std::shared_ptr<const PhysicalPlan> plan_;
+  int node_index_;
   size_t flush_bytes_;
   std::shared_ptr<PartWriter> writer_;
   Callbacks callbacks_;

@@ -36,21 +36,33 @@ bool DataflowGraph::ReachesExchange(StreamId stream) const {
   });
 }
 
-bool DataflowGraph::NeedsCuts(int pipeline_index) const {
-  const auto is_pipeline_source = [&](int producer_index) {
+const Sink& DataflowGraph::GetSink(int query_index) const {
+  return *plan_->connectors.sinks.at(plan_->logical_plan.queries[query_index].sink->table_index);
+}
+
+bool DataflowGraph::HasPipelineSource(std::span<const int> producer_indexes, int pipeline_index) const {
+  return std::ranges::any_of(producer_indexes, [&](int producer_index) {
     const auto* source = std::get_if<SourceStep>(&plan_->nodes[producer_index].step);
     return source != nullptr && source->pipeline_index == pipeline_index;
-  };
-  const std::vector<Query>& queries = plan_->logical_plan.queries;
-  for (int query_index = 0; query_index < std::ssize(queries); ++query_index) {
-    const Sink& sink = *plan_->connectors.sinks.at(queries[query_index].sink->table_index);
-    if (sink.GetProperties().needs_watermarks &&
-        std::ranges::any_of(GetQueryProducers(query_index), is_pipeline_source))
+  });
+}
+
+bool DataflowGraph::NeedsCuts(int pipeline_index) const {
+  for (int index = 0; index < std::ssize(query_producers_); ++index) {
+    if (GetSink(index).GetProperties().needs_watermarks && HasPipelineSource(GetQueryProducers(index), pipeline_index))
       return true;
   }
   return std::ranges::any_of(operator_indexes_, [&](int operator_index) {
-    return std::ranges::any_of(layouts_[operator_index].producer_indexes, is_pipeline_source);
+    return HasPipelineSource(layouts_[operator_index].producer_indexes, pipeline_index);
   });
+}
+
+bool DataflowGraph::FeedsPartitionedSink(int pipeline_index) const {
+  for (int index = 0; index < std::ssize(query_producers_); ++index) {
+    if (GetSink(index).GetProperties().partitioner && HasPipelineSource(GetQueryProducers(index), pipeline_index))
+      return true;
+  }
+  return false;
 }
 
 int DataflowGraph::FindProducer(StreamId stream) const {

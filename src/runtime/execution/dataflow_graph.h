@@ -53,6 +53,10 @@ class DataflowGraph {
   bool IsConsumed(StreamId stream) const { return !GetConsumers(stream).empty(); }
   bool ReachesExchange(StreamId stream) const;  // Whether its rows go to an operator that is not local.
   bool NeedsCuts(int pipeline_index) const;     // Whether it feeds an operator, or a sink that needs watermarks.
+  // Whether the pipeline's rows reach a sink with a SinkPartitioner without passing an operator.
+  bool FeedsPartitionedSink(int pipeline_index) const;
+
+  const Sink& GetSink(int query_index) const;
 
   // The most copies of one row of a source or an operator that window assignments pass to operators and sinks, or 1.
   size_t GetExpansionFactor(int producer_index) const { return expansion_factors_[producer_index]; }
@@ -61,6 +65,7 @@ class DataflowGraph {
   bool HasDataDependentExpansion() const;
 
  private:
+  bool HasPipelineSource(std::span<const int> producer_indexes, int pipeline_index) const;
   void ComputeExpansionFactors();
   void ConnectNodes();
   void PlaceOperator(int operator_index, const Topology& topology);

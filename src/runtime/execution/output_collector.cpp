@@ -33,31 +33,29 @@ OutputCollector::OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_i
 
 void OutputCollector::AddRows(EncodedRows rows) {
   output_row_counts_[rows.query_index] += rows.row_count;
-  Append(rows.query_index, std::move(rows.staged_bytes));
+  Append(rows.query_index, std::move(rows.staged_bytes), std::move(rows.keys));
 }
 
-void OutputCollector::Append(int query_index, std::string bytes) {
+void OutputCollector::Append(int query_index, std::string bytes, std::vector<RepeatedOutputKey> keys) {
   if (bytes.empty()) return;
-  const bool keeps_order =
-      query_index != OutputSegment::kAuditIndex && plan_.logical_plan.queries[query_index].NeedsOrderedPublication();
-  if (keeps_order || bytes.size() < kMinSegmentSize) {
-    std::string& buffer = buffers_[query_index];
-    buffer += bytes;
-    buffered_bytes_ += bytes.size();
-    if (buffer.size() < kMinSegmentSize) {
-      if (buffered_bytes_ > max_buffered_bytes_) FlushBuffers();
-      return;
-    }
-    bytes = std::exchange(buffer, {});
-    buffered_bytes_ -= bytes.size();
+  if (keys.empty() && bytes.size() >= kMinSegmentSize)
+    return host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
+  OutputSegment& buffer = buffers_.try_emplace(query_index, OutputSegment{checkpoint_id_, query_index}).first->second;
+  buffered_bytes_ -= buffer.GetByteSize();
+  if (buffer.staged_bytes.empty()) {
+    buffer.staged_bytes = std::move(bytes);
+  } else {
+    buffer.staged_bytes += bytes;
   }
-  host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
+  buffer.keys.insert(buffer.keys.end(), keys.begin(), keys.end());
+  if (buffer.staged_bytes.size() >= kMinSegmentSize)
+    return host_.StageOutput(std::move(buffers_.extract(query_index).mapped()));
+  buffered_bytes_ += buffer.GetByteSize();
+  if (buffered_bytes_ > max_buffered_bytes_) FlushBuffers();
 }
 
 void OutputCollector::FlushBuffers() {
-  for (auto& [query_index, bytes] : std::exchange(buffers_, {})) {
-    if (!bytes.empty()) host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
-  }
+  for (auto& [query_index, segment] : std::exchange(buffers_, {})) host_.StageOutput(std::move(segment));
   buffered_bytes_ = 0;
 }
 

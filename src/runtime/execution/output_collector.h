@@ -42,7 +42,7 @@ class OutputCollector {
   void Finish(NodeSnapshot& snapshot);
 
  private:
-  void Append(int query_index, std::string bytes);
+  void Append(int query_index, std::string bytes, std::vector<RepeatedOutputKey> keys = {});
   std::string FormatAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
                               std::string_view details) const;
   void FlushLateRecords() { AddAuditLines(FormatLateRecords(std::exchange(late_records_, {}))); }
@@ -55,7 +55,7 @@ class OutputCollector {
   const size_t max_buffered_bytes_;
   EngineHost& host_;
   std::vector<std::string> quoted_sink_names_;  // By query index.
-  std::map<int, std::string> buffers_;          // By query index.
+  std::map<int, OutputSegment> buffers_;        // By query index.
   size_t buffered_bytes_ = 0;
   LateRecords late_records_;
   std::vector<WatermarkOverride> overrides_;

@@ -22,6 +22,16 @@ Batch CopySlice(const RoutingCursor& cursor, size_t row_count) {
   return ConcatenateSlices({&slice, 1});
 }
 
+std::vector<RepeatedOutputKey> ListOutputKeys(const Batch& rows, uint64_t epoch_number) {
+  LOCKSTEP_CHECK(rows.order.GetRanks() != nullptr, "{} rows of a partitioned sink have no ranks", rows.row_count);
+  std::vector<RepeatedOutputKey> keys;
+  for (const int64_t rank : std::span(rows.order.GetRanks()->data<int64_t>(), rows.row_count)) {
+    if (keys.empty() || keys.back().key.rank != rank) keys.push_back({{rank, epoch_number}});
+    ++keys.back().row_count;
+  }
+  return keys;
+}
+
 }  // namespace
 
 void Router::Route(StreamId stream, const Batch& rows) {
@@ -103,11 +113,10 @@ Batch Router::TakeEncodableSlice(RoutingCursor& cursor, size_t max_share_count) 
 
 void Router::EncodeForSink(int query_index, const Batch& rows) {
   std::unique_ptr<SinkEncoder>& encoder = encoders_[query_index];
-  if (!encoder) {
-    const int table_index = graph_.plan().logical_plan.queries[query_index].sink->table_index;
-    encoder = graph_.plan().connectors.sinks.at(table_index)->CreateEncoder();
-  }
+  const Sink& sink = graph_.GetSink(query_index);
+  if (!encoder) encoder = sink.CreateEncoder();
   output_.encoded_rows.push_back({query_index, rows.row_count});
+  if (sink.GetProperties().partitioner) output_.encoded_rows.back().keys = ListOutputKeys(rows, context_.epoch_number);
   encoder->Encode(rows, output_.encoded_rows.back().staged_bytes);
   routed_bytes_ += output_.encoded_rows.back().staged_bytes.size();
   encoded_bytes_ += output_.encoded_rows.back().staged_bytes.size();

@@ -12,6 +12,7 @@
 #include "runtime/execution/late_rows.h"
 #include "runtime/execution/routed_batch.h"
 #include "runtime/execution/shard_map.h"
+#include "runtime/output_segment.h"
 #include "types/failing_results.h"
 
 namespace lockstep {
@@ -22,6 +23,7 @@ struct EncodedRows {
   int query_index = 0;
   size_t row_count = 0;
   std::string staged_bytes;
+  std::vector<RepeatedOutputKey> keys;  // As in OutputSegment.
 };
 
 // The results that one call of a step has skipped.

@@ -50,6 +50,11 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
       last_read_time_(scheduler.GetTime()),
       last_advance_time_(scheduler.GetTime()) {
   if (!start.overrides.empty()) pending_start_ = std::make_unique<PartitionStart>(start);
+  if (table.is_timestamp_order) {
+    timestamp_buffer_ = std::make_unique<TimestampOrderBuffer>(start.state, table);
+    buffer_ = timestamp_buffer_.get();
+    return;
+  }
   if (start.state.append) {
     append_buffer_ = std::make_unique<AppendOrderBuffer>(start.state, table, replayed_overrides_);
     buffer_ = append_buffer_.get();
@@ -138,6 +143,7 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
     if (chunk) read.chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*chunk, worker_index));
     if (read.chunk && watermark_buffer_)
       WatermarkOrderBuffer::PrepareChunk(*read.chunk, table_.watermark_options.outlier_threshold_ms);
+    if (read.chunk && timestamp_buffer_) TimestampOrderBuffer::PrepareChunk(*chunk, *read.chunk);
     return [this, sequence, read = std::move(read)] { FinishDecoding(sequence, read); };
   });
 }
@@ -296,6 +302,11 @@ bool PartitionInput::RaiseClock() {
 
 void PartitionInput::FollowTableClock(Duration now) {
   if (RaiseClock()) NotifyChange();
+  RefreshStatusIfDue(now);
+}
+
+void PartitionInput::AdvanceFrontierIfCaughtUp(Duration now) {
+  if (caught_up_time_ && timestamp_buffer_->AdvanceFrontier(*caught_up_time_)) NotifyChange();
   RefreshStatusIfDue(now);
 }
 

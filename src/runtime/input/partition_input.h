@@ -10,6 +10,7 @@
 #include "runtime/input/outlier_detector.h"
 #include "runtime/input/partition_start.h"
 #include "runtime/input/read_delay_timer.h"
+#include "runtime/input/timestamp_order_buffer.h"
 #include "runtime/task_scheduler.h"
 
 namespace lockstep {
@@ -71,6 +72,9 @@ class PartitionInput {
   void UpdateActivity(Duration now);
   void FollowTableClock(Duration now);
 
+  // In timestamp order: call it with each plan while rows wait for a cut.
+  void AdvanceFrontierIfCaughtUp(Duration now);
+
  private:
   struct CompletedRead {
     std::shared_ptr<DecodedChunk> chunk;
@@ -116,6 +120,7 @@ class PartitionInput {
 
   std::unique_ptr<AppendOrderBuffer> append_buffer_;
   std::unique_ptr<WatermarkOrderBuffer> watermark_buffer_;
+  std::unique_ptr<TimestampOrderBuffer> timestamp_buffer_;
   PartitionBuffer* buffer_ = nullptr;  // The one of them that exists.
   bool is_readable_ = true;
   bool is_deferred_ = false;

@@ -34,15 +34,26 @@ size_t CountPartitions(const DataflowGraph& graph, int pipeline_index, const Ass
   return partition_count;
 }
 
+bool CanGainRecords(const DataflowGraph& graph, int pipeline_index) {
+  return std::ranges::any_of(graph.source_indexes(), [&](int source_index) {
+    const SourceStep& step = graph.GetStep<SourceStep>(source_index);
+    return step.pipeline_index == pipeline_index &&
+           !graph.plan().connectors.sources.at(step.table->table_index)->HasDeterministicOutliers();
+  });
+}
+
 }  // namespace
 
 PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, const Assignment& assignment,
                              int node_index, const std::vector<PartitionState>& restored_partitions, Limits limits,
                              TaskScheduler& scheduler, Environment& environment)
     : pipeline_index_(pipeline_index),
-      has_cuts_(graph.NeedsCuts(pipeline_index)),
+      is_canonical_order_(graph.NeedsCuts(pipeline_index)),
+      is_timestamp_order_(!is_canonical_order_ && graph.FeedsPartitionedSink(pipeline_index) &&
+                          CanGainRecords(graph, pipeline_index)),
+      has_cuts_(is_canonical_order_ || is_timestamp_order_),
       limits_local_rows_(!has_cuts_ && (graph.max_expansion_factor() > 1 || graph.HasDataDependentExpansion())),
-      is_append_order_(has_cuts_ && graph.plan().pipelines[pipeline_index].is_append_order),
+      is_append_order_(is_canonical_order_ && graph.plan().pipelines[pipeline_index].is_append_order),
       limits_(limits),
       scheduler_(scheduler) {
   std::map<int, int> sources_by_table;
@@ -65,7 +76,7 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
 void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const Assignment& assignment, int node_index,
                              const std::vector<PartitionState>& restored_partitions, Environment& environment) {
   SourceStep step = graph.GetStep<SourceStep>(source_index);
-  if (!has_cuts_) step.watermark = nullptr;
+  if (!is_canonical_order_) step.watermark = nullptr;
   const int table_index = step.table->table_index;
   const std::vector<AssignedPartition>& partitions = assignment.partitions.at(table_index);
   const Pipeline& pipeline = graph.plan().pipelines[pipeline_index_];
@@ -77,9 +88,9 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
       .watermark_options = source->GetWatermarkOptions(),
       .is_bounded = source->IsBounded(),
       .can_gain_records = !source->HasDeterministicOutliers(),
-      .makes_timing_decisions = has_cuts_ && !replayed_overrides && !source->HasDeterministicOutliers(),
+      .makes_timing_decisions = is_canonical_order_ && !replayed_overrides && !source->HasDeterministicOutliers(),
       .reports_watermark_changes = graph.IsConsumed({source_index, SourceStep::kWatermarkOutput}),
-      .replayed_overrides = has_cuts_ && replayed_overrides ? &*replayed_overrides : nullptr,
+      .replayed_overrides = is_canonical_order_ && replayed_overrides ? &*replayed_overrides : nullptr,
       .session = source->OpenSession(limits_.prefetch_bytes),
       .row_decoder =
           std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, is_append_order_, limits_.parallelism)});
@@ -87,6 +98,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
     table.session_boundaries = ListSessionBoundaries(graph.plan().logical_plan);
   const bool can_be_idle = table.makes_timing_decisions && (is_append_order_ || !table.is_bounded);
   if (!can_be_idle || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
+  table.is_timestamp_order = is_timestamp_order_;
   table.index_in_pipeline = tables_.size() - 1;
   table.has_independent_watermarks = table.watermark_options.idle_timeout_ms == 0 && partitions.size() > 1;
   const bool has_outlier_rule =
@@ -110,7 +122,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
     }
   }
 
-  if (has_cuts_ && !is_append_order_ && table.watermark_options.order != ScanOrder::kInherited &&
+  if (is_canonical_order_ && !is_append_order_ && table.watermark_options.order != ScanOrder::kInherited &&
       FindTableProgress(restored_partitions, table_index) != nullptr) {
     throw JobError(
         "the checkpoint has table '{}' in append order, from which it cannot return to watermark order; restore its "
@@ -121,7 +133,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   const ScanOrder order = is_append_order_ ? ScanOrder::kAppend : ScanOrder::kWatermark;
   for (const PartitionStart& start :
        PlanPartitionStarts(restored_partitions, *step.table, static_cast<int>(partitions.size()), pipeline,
-                           has_cuts_ ? std::optional(order) : std::nullopt)) {
+                           is_canonical_order_ ? std::optional(order) : std::nullopt)) {
     const AssignedPartition& partition = partitions[start.state.partition_index];
     if (partition.node_index != node_index) continue;
     const size_t index = entries_.size();
@@ -198,7 +210,7 @@ bool PipelineInput::HasRowsForEpoch() {
 
 void PipelineInput::StartReads(uint64_t priority) {
   // Timestamps are compared with the nodes' median time, which the first plan brings.
-  if (is_append_order_ && !has_applied_plan_) return;
+  if ((is_append_order_ || is_timestamp_order_) && !has_applied_plan_) return;
   while (!read_queue_.empty() && running_read_count_ < kReadsPerThread * limits_.parallelism) {
     size_t index = read_queue_.begin()->second;
     if (IsFarAhead(entries_[index])) return;
@@ -264,6 +276,7 @@ void PipelineInput::ComputeReport(EpochReport& report) {
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
   }
+  pipeline.has_buffered_rows = is_timestamp_order_ && row_count_ != 0;
   is_append_order_ ? ReportSteps(pipeline) : ReportIdleness(report);
 }
 
@@ -350,6 +363,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   last_report_.reset();
   for (TableScanState& table : tables_) {
     table.median_clock_offset = std::chrono::milliseconds(plan.median_wall_time_ms) - scheduler_.GetTime();
+    table.max_median_clock_offset = std::max(table.max_median_clock_offset, table.median_clock_offset);
   }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const Duration now = scheduler_.GetTime();
@@ -363,13 +377,14 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
     if (plan.consumes_input && !is_append_order_ && entry.input->table().makes_timing_decisions) {
       entry.input->FollowProposedWatermark(now);
     }
+    if (plan.consumes_input && pipeline.has_buffered_rows) entry.input->AdvanceFrontierIfCaughtUp(now);
     if (!entry.was_caught_up) continue;
     entry.input->ResumeReading(now - read_interval);
     if (!plan.consumes_input || !entry.input->table().can_gain_records) continue;
     is_append_order_ ? entry.input->FollowTableClock(now)
                      : entry.input->AdvanceWatermarkIfIdle(pipeline.idle_watermark, now);
   }
-  return last_cut_.rank;
+  return is_timestamp_order_ && last_cut_ != kLastOrderKey ? kMinWatermark : last_cut_.rank;
 }
 
 void PipelineInput::ApplyCut(const PipelinePlan& pipeline, std::map<int, TableEpoch>& tables) {
@@ -425,7 +440,7 @@ void PipelineInput::AddMetrics(EngineMetrics& metrics) const {
     if (metrics.is_output_blocked && entry.input->unread_record_count() >= 0)
       metrics.unread_record_count += entry.input->buffer().row_count();
   }
-  if (!has_cuts_ || GetFrontier() == kLastOrderKey) return;
+  if (!is_canonical_order_ || GetFrontier() == kLastOrderKey) return;
   if (const PartitionInput* slowest = FindWatermarkHolder()) {
     const PartitionBuffer& buffer = slowest->buffer();
     metrics.slowest_partitions.push_back({buffer.partition_id(),

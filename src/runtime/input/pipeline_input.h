@@ -97,9 +97,11 @@ class PipelineInput {
   void ApplyCut(const PipelinePlan& pipeline, std::map<int, TableEpoch>& tables);
 
   const int pipeline_index_;
-  const bool has_cuts_;           // False if no operator needs order: every epoch then takes all buffered rows.
-  const bool limits_local_rows_;  // Unless this is set: rows expand, so that one chunk can be too much for an epoch.
-  const bool is_append_order_;    // It then has cuts and one table.
+  const bool is_canonical_order_;  // False if nothing needs that order or its watermarks.
+  const bool is_timestamp_order_;  // Only a sink needs order (TimestampOrderBuffer).
+  const bool has_cuts_;            // In either order. Without cuts, every epoch takes all buffered rows.
+  const bool limits_local_rows_;   // Unless this is set: rows expand, so that one chunk can be too much for an epoch.
+  const bool is_append_order_;     // It then has cuts and one table.
   Limits limits_;
   TaskScheduler& scheduler_;
   std::deque<TableScanState> tables_;

@@ -40,6 +40,10 @@ struct TableScanState {
   Duration clocks_time{};
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
 
+  bool is_timestamp_order = false;  // See TimestampOrderBuffer.
+  // The greatest `median_clock_offset` so far, so that no row waits for a clock that was set back.
+  Duration max_median_clock_offset = Duration::min();
+
   int64_t GetFirstStep(int64_t clock) const { return MakeStep(FloorDivide(clock, watermark_options.tick_interval_ms)); }
   int64_t GetStartTime(int64_t step) const { return GetTick(step) * watermark_options.tick_interval_ms; }
 };

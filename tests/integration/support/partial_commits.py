@@ -27,7 +27,7 @@ def write_keyed_job(kafka, driver, directory, codec="none"):
     return output_topic
 
 
-def kill_job_at_commit(kafka, directory):
+def kill_job_at_commit(kafka, directory, *arguments):
     """Runs the job up to its first commit of rows. Returns the coordinator's index and the request, which is unsent."""
     requests = []
 
@@ -37,7 +37,7 @@ def kill_job_at_commit(kafka, directory):
         requests.append((broker_index, frame))
         return None
 
-    with run_proxies(kafka, hold_commit), RunningJob(directory) as job:
+    with run_proxies(kafka, hold_commit), RunningJob(directory, *arguments) as job:
         job.wait_until(lambda: requests, "the commit request")
     return requests[0]
 

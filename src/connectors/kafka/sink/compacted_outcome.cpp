@@ -55,8 +55,8 @@ void AddWrittenMessages(const KafkaSinkOptions& options, const TransactionRecord
     for (ByteReader reader(std::string_view(segment).substr(position.byte_count));
          !reader.remaining().empty() && position < transaction.end;
          position.byte_count = segment.size() - reader.remaining().size()) {
-      const StagedMessage message = ReadStagedMessage(reader);
-      const int32_t partition = start.assignment.ChoosePartition(message.GetKey(), position);
+      const StagedMessage message = ReadUnitMessage(unit, reader);
+      const int32_t partition = start.assignment.ChoosePartition(message, position);
       const auto committed = start.partition_progress.find(partition);
       if (committed != start.partition_progress.end() && position < committed->second) continue;
       const auto entry = keys_by_partition.find(partition);

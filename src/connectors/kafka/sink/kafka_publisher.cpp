@@ -44,13 +44,22 @@ class KafkaPublisher final : public SinkPublisher {
     if (!producer_) TakeOverShard(nullptr);
   }
 
+  void FenceEarlierPublishers() override {
+    KafkaClient client(sink_options_->connection_context);
+    options_.confirm_ownership();
+    CreateCoordinator(client).InitializeProducer();
+  }
+
  private:
+  TransactionCoordinator CreateCoordinator(KafkaClient& client) const {
+    return {client, sink_options_->GetTransactionalId(options_.job_id, std::to_string(options_.shard_index)),
+            sink_options_->transaction_timeout, options_.stop_token};
+  }
+
   void TakeOverShard(const OutputUnit* unit) {
     if (!commit_log_) {
       commit_log_.emplace(sink_options_, options_.job_id);
-      coordinator_.emplace(commit_log_->client(),
-                           sink_options_->GetTransactionalId(options_.job_id, std::to_string(options_.shard_index)),
-                           sink_options_->transaction_timeout, options_.stop_token);
+      coordinator_.emplace(CreateCoordinator(commit_log_->client()));
     }
     // A stale node must not fence the current one. If it does so between these two checks, it writes nothing, and the
     // current one takes the shard over again.
@@ -58,22 +67,27 @@ class KafkaPublisher final : public SinkPublisher {
       options_.confirm_ownership();
       const ProducerIdentity producer = coordinator_->InitializeProducer();
       options_.confirm_ownership();
-      const ShardMarkers markers = commit_log_->ReadProgress(options_);
-      shard_ = RecoverShard(*sink_options_, options_, *commit_log_, markers, unit);
+      markers_ = commit_log_->ReadProgress(options_);
+      shard_ = RecoverShard(*sink_options_, options_, *commit_log_, markers_, unit);
       if (!shard_.undecided_partitions.empty()) {
         // Their logs have lost the control batch, so the next commit would apply to the old records too.
         coordinator_->AddPartitions(producer, {{sink_options_->topic, shard_.undecided_partitions}});
         coordinator_->Abort(producer);
         continue;
       }
-      takeover_offset_ = markers.takeover_offset;
+      is_takeover_recorded_ = false;
       producer_ = producer;
     }
   }
 
-  PartitionAssignment CreateAssignment() {
-    const auto partition_count = static_cast<int32_t>(commit_log_->output_topic().leaders.size());
-    const bool is_fixed = sink_options_->partitioner == KafkaPartitioner::kFixed;
+  PartitionAssignment CreateAssignment(const OutputUnit& unit) {
+    const size_t current_count = commit_log_->output_topic().leaders.size();
+    if (current_count < unit.partition_count) {
+      throw TransientError("the brokers list {} of the {} partitions of {}", current_count, unit.partition_count,
+                           commit_log_->DescribeDestination());
+    }
+    const auto partition_count = static_cast<int32_t>(unit.partition_count != 0 ? unit.partition_count : current_count);
+    const bool is_fixed = sink_options_->partitioner->is_fixed();
     return {.partition_count = partition_count,
             .first_partition = (options_.shard_index + (is_fixed ? 0 : producer_->epoch)) % partition_count,
             .is_fixed = is_fixed,
@@ -92,22 +106,24 @@ class KafkaPublisher final : public SinkPublisher {
   }
 
   void WriteTransaction(const OutputUnit& unit) {
-    RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(commit_log_->client(), commit_log_->output_topic()); });
+    commit_log_->RefreshOutputTopic();
     commit_log_->RefreshMarkerTopicSettings();
     SinkShardState& state = shard_.state;
     if (state.progress.checkpoint_id < unit.checkpoint_id) BeginUnit(unit.checkpoint_id);
-    if (state.partition_progress.empty()) state.assignment = CreateAssignment();
+    if (state.partition_progress.empty()) state.assignment = CreateAssignment(unit);
+    if (!std::exchange(is_takeover_recorded_, true)) commit_log_->RecordTakeover(options_.shard_index, markers_);
     TransactionWriter writer(*sink_options_, options_, *commit_log_, *coordinator_, flush_size_limit_,
                              {.start = state,
                               .branch_id = options_.history.IdentifyCheckpoint(unit.checkpoint_id).branch_id,
                               .producer = *producer_,
-                              .takeover_offset = takeover_offset_});
+                              .takeover_offset = markers_.takeover_offset,
+                              .generation = markers_.generation});
     bool is_committed = false;
     const absl::Cleanup record_transaction = [&, start_time = std::chrono::steady_clock::now()] {
       flush_size_limit_.RecordTransaction(is_committed, std::chrono::steady_clock::now() - start_time);
     };
     do {
-      writer.AppendSegment(unit.segment_loaders[writer.end().segment_count]());
+      writer.AppendSegment(unit);
     } while (writer.end().segment_count < unit.segment_loaders.size() && !writer.IsFull());
     writer.Commit();
     is_committed = true;
@@ -115,7 +131,7 @@ class KafkaPublisher final : public SinkPublisher {
     shard_.missing_range.reset();
     // It returns only once the partitions have the commit, so the rows are visible when Publish returns.
     producer_ = coordinator_->AdvanceEpoch(*producer_);
-    if (commit_log_->has_retried_write()) producer_.reset();  // The next intent needs the key of a new takeover.
+    if (commit_log_->has_retried_write()) producer_.reset();  // The next intent needs the key of a new generation.
   }
 
   const std::shared_ptr<const KafkaSinkOptions> sink_options_;
@@ -125,7 +141,8 @@ class KafkaPublisher final : public SinkPublisher {
   FlushSizeLimit flush_size_limit_;
   std::optional<ProducerIdentity> producer_;  // An epoch without a transaction, during which `shard_` is exact.
   RecoveredShard shard_;
-  int64_t takeover_offset_ = 0;
+  ShardMarkers markers_;  // Of the last takeover.
+  bool is_takeover_recorded_ = false;
 };
 
 }  // namespace

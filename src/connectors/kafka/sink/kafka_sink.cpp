@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -15,8 +17,6 @@ using namespace std::chrono_literals;
 
 // Compression can enlarge a batch slightly, and a broker's default limit is a little over 1 MiB.
 constexpr int64_t kMaxBatchSize = 900'000;
-// Each shard has a transactional id, connections, and a marker that every takeover of the sink reads.
-constexpr int kMaxShardCount = 32;
 
 int64_t GetPositiveInteger(OptionReader& options, const std::string& key, int64_t default_value) {
   const int64_t value = options.GetInteger(key, default_value);
@@ -35,9 +35,8 @@ KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
   }
   sink.transactional_id_prefix = options.FindString("sink.transactional-id-prefix").value_or("lockstep");
   sink.transaction_timeout = GetPositiveInteger(options, "properties.transaction.timeout.ms", 60'000) * 1ms;
-  if (options.GetChoice("sink.partitioner", {"default", "round-robin", "fixed"}) == "fixed") {
-    sink.partitioner = KafkaPartitioner::kFixed;
-  }
+  sink.partitioner = std::make_shared<MessagePartitioner>(
+      options.GetChoice("sink.partitioner", {"default", "round-robin", "fixed"}) == "fixed");
   sink.codec = ReadCompressionOption(options);
   sink.max_batch_size =
       std::min(GetPositiveInteger(options, "properties.max.request.size", kMaxBatchSize), kMaxBatchSize);
@@ -63,7 +62,16 @@ class KafkaCommitter final : public SinkCommitter {
     return commit_log.Claim(claim);
   }
 
-  void PrepareValidation() const override { options_->validator->PrefetchLimits(); }
+  void PrepareValidation() const override {
+    options_->validator->PrefetchLimits();
+    try {
+      const std::optional<TopicMetadata> topic = KafkaClient(options_->connection_context).FindTopic(options_->topic);
+      if (topic) options_->partitioner->SetPartitionCount(topic->leaders.size());
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("the rows of sink `{}` are staged without their partitions: {}", options_->table_name,
+                    error.what());
+    }
+  }
 
   void ValidateStaged(std::string_view staged_bytes) const override {
     options_->validator->ValidateStaged(staged_bytes);
@@ -94,8 +102,9 @@ std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context) {
   const MessageLayout layout = ReadMessageLayout(context.options);
   CheckWritableMetadata(*context.table);
   return std::make_shared<Sink>(
-      SinkProperties{
-          .max_shard_count = kMaxShardCount, .stores_attributes = true, .server_monitor = options->connection_context},
+      SinkProperties{.partitioner = options->partitioner,
+                     .stores_attributes = true,
+                     .server_monitor = options->connection_context},
       [table = context.table, layout] { return CreateMessageEncoder(table, layout); },
       std::make_shared<KafkaCommitter>(options, layout.key.format != nullptr),
       CreateKafkaSinkReader(context.table, options));

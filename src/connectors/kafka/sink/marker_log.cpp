@@ -16,30 +16,30 @@ class MarkerScanner {
  public:
   void ReadBatch(const RecordBatch& batch) {
     batch.VerifyChecksum();
-    if (batch.base_offset() > next_offset_) last_compacted_offset_ = batch.base_offset() - 1;
+    if (batch.base_offset() > next_offset_) snapshot_.last_compacted_offset = batch.base_offset() - 1;
     next_offset_ = batch.next_offset();
-    if (batch.record_count() == 0) last_compacted_offset_ = next_offset_ - 1;
+    if (batch.record_count() == 0) snapshot_.last_compacted_offset = next_offset_ - 1;
     if (batch.is_control()) {
       auto transaction = open_transactions_.extract(batch.producer_id());
       const std::optional<bool> is_commit = batch.ReadCommitDecision();
-      if (transaction && is_commit == true) Apply(transaction.mapped());
-      if (is_commit == false) last_abort_offsets_[batch.producer_id()] = batch.base_offset();
+      if (transaction && is_commit == true) Apply(std::move(transaction.mapped()));
+      if (is_commit == false) snapshot_.last_abort_offsets[batch.producer_id()] = batch.base_offset();
     } else if (batch.is_transactional()) {
       // A transaction has one batch here.
       open_transactions_[batch.producer_id()] = ParseRecords(batch);
     } else {
-      Apply(ParseRecords(batch));
+      Entries entries = ParseRecords(batch);
+      std::erase_if(entries, [&](const auto& entry) { return IsSuperseded(entry.first, entry.second); });
+      Apply(std::move(entries));
     }
   }
 
-  MarkerSnapshot GetSnapshot(int64_t barrier_offset) const {
-    MarkerSnapshot snapshot{.committed = committed_,
-                            .last_abort_offsets = last_abort_offsets_,
-                            .last_compacted_offset = last_compacted_offset_,
-                            .barrier_offset = barrier_offset};
+  const MarkerSnapshot& UpdateSnapshot(int64_t barrier_offset) {
+    snapshot_.barrier_offset = barrier_offset;
+    snapshot_.uncommitted.clear();
     for (const auto& [producer_id, entries] : open_transactions_)
-      snapshot.uncommitted.insert(entries.begin(), entries.end());
-    return snapshot;
+      snapshot_.uncommitted.insert(entries.begin(), entries.end());
+    return snapshot_;
   }
 
  private:
@@ -64,21 +64,27 @@ class MarkerScanner {
     return entries;
   }
 
-  void Apply(const Entries& entries) {
-    for (const auto& [key, entry] : entries) {
-      if (entry.value.is_null()) {
-        committed_.erase(key);
+  void Apply(Entries entries) {
+    for (auto& [key, entry] : entries) {
+      if (entry.value.empty()) {
+        snapshot_.committed.erase(key);
       } else {
-        committed_[key] = entry;
+        snapshot_.committed[key] = std::move(entry);
       }
     }
   }
 
-  Entries committed_;
+  // Nothing fences a write outside a transaction, so that of an earlier takeover can arrive after a later one's.
+  bool IsSuperseded(const std::string& key, const Marker& marker) const {
+    const auto current = snapshot_.committed.find(key);
+    return current != snapshot_.committed.end() && marker.value.contains("takeover_offset") &&
+           current->second.value.contains("takeover_offset") &&
+           marker.value.at("takeover_offset") < current->second.value.at("takeover_offset");
+  }
+
+  MarkerSnapshot snapshot_;
   int64_t next_offset_ = 0;
-  int64_t last_compacted_offset_ = -1;
-  std::map<int64_t, int64_t> last_abort_offsets_;  // By producer id.
-  std::map<int64_t, Entries> open_transactions_;   // By producer id.
+  std::map<int64_t, Entries> open_transactions_;  // By producer id.
 };
 
 MarkerLog::MarkerLog(KafkaClient& client, TopicMetadata topic, BrokerClock& broker_clock)
@@ -108,7 +114,7 @@ int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value) {
   return batches.front().base_offset;
 }
 
-MarkerSnapshot MarkerLog::ReadFromStart() {
+const MarkerSnapshot& MarkerLog::ReadFromStart() {
   *scanner_ = {};
   next_offset_ = 0;
   // A repeated read follows a failure. If that was a request's timeout, it has left no time to look up the leader.
@@ -121,14 +127,14 @@ MarkerSnapshot MarkerLog::ReadFromStart() {
   return ReadUntil(barrier_offset_);
 }
 
-MarkerSnapshot MarkerLog::ReadWithoutBarrier() {
+const MarkerSnapshot& MarkerLog::ReadWithoutBarrier() {
   *scanner_ = {};
   next_offset_ = 0;
   const int64_t high_watermark = ListOffsets(client_, topic_, kLatestTimestamp).at(0);
-  return high_watermark == 0 ? MarkerSnapshot() : ReadUntil(high_watermark - 1);
+  return high_watermark == 0 ? scanner_->UpdateSnapshot(barrier_offset_) : ReadUntil(high_watermark - 1);
 }
 
-MarkerSnapshot MarkerLog::ReadUntil(int64_t end_offset) {
+const MarkerSnapshot& MarkerLog::ReadUntil(int64_t end_offset) {
   // A write names the topic, and only a fetch has its id.
   if (end_offset < next_offset_) throw MakeMissingClaimError(fmt::format("the marker topic '{}'", topic_.name));
   const auto pool = std::make_shared<BufferPool>(kUncommittedFetchSize);
@@ -145,7 +151,7 @@ MarkerSnapshot MarkerLog::ReadUntil(int64_t end_offset) {
       if (next_offset_ == fetch_offset) throw TransientError("the marker topic '{}' returned no records", topic_.name);
     });
   }
-  return scanner_->GetSnapshot(barrier_offset_);
+  return scanner_->UpdateSnapshot(barrier_offset_);
 }
 
 }  // namespace lockstep

@@ -21,7 +21,7 @@ struct Marker {
 };
 
 struct MarkerSnapshot {
-  std::map<std::string, Marker> committed;         // The last value of each key.
+  std::map<std::string, Marker> committed;         // The last value of each key, unless that is `{}`.
   std::multimap<std::string, Marker> uncommitted;  // Of open transactions.
   std::map<int64_t, int64_t> last_abort_offsets;   // By producer id.
   int64_t last_compacted_offset = -1;              // The greatest offset whose record is gone.
@@ -33,7 +33,8 @@ struct MarkerSnapshot {
 
 class MarkerScanner;
 
-// Partition 0 of a compacted topic, as a map from text keys to JSON values. Calls block. Not thread-safe.
+// Partition 0 of a compacted topic, as a map from text keys to JSON values. A snapshot is valid until the next
+// read. Calls block. Not thread-safe.
 class MarkerLog {
  public:
   // `client` and `broker_clock`, which each Write updates, must outlive the log.
@@ -53,14 +54,14 @@ class MarkerLog {
 
   // Includes every transaction that ended before the call, and does not wait for open ones, as a read_committed
   // consumer would.
-  MarkerSnapshot ReadFromStart();
+  const MarkerSnapshot& ReadFromStart();
 
   // Writes nothing, so a deposed leader can return an earlier state than ReadFromStart would.
-  MarkerSnapshot ReadWithoutBarrier();
+  const MarkerSnapshot& ReadWithoutBarrier();
 
   // Continues the last read through `end_offset`, which must be that of a write acknowledged since that read. Throws
   // JobError if the write went to a topic that has replaced this one.
-  MarkerSnapshot ReadUntil(int64_t end_offset);
+  const MarkerSnapshot& ReadUntil(int64_t end_offset);
 
  private:
   KafkaClient& client_;

@@ -94,9 +94,9 @@ void MessageValidator::ExplainRejection(const OutputUnit& unit, std::string_view
   std::pair<int64_t, std::string> latest_row(-1, "");
   for (const auto& load_segment : unit.segment_loaders) {
     const std::string segment = load_segment();
-    if (const auto description = DescribeInvalidRows(segment, limits)) throw JobError("{}", *description);
+    if (const auto description = DescribeInvalidRows(segment, limits, unit)) throw JobError("{}", *description);
     for (ByteReader reader(segment); !reader.remaining().empty();) {
-      const StagedMessage message = ReadStagedMessage(reader);
+      const StagedMessage message = ReadUnitMessage(unit, reader);
       if (IsSkipped(message)) continue;
       if (message.body.size() > largest_row.first) largest_row = {message.body.size(), DescribeMessage(message)};
       if (message.timestamp > latest_row.first) {
@@ -167,12 +167,13 @@ std::optional<std::string> MessageValidator::FindViolation(const StagedMessage& 
 }
 
 std::optional<std::string> MessageValidator::DescribeInvalidRows(std::string_view staged_bytes,
-                                                                 const TopicLimits& limits) const {
+                                                                 const TopicLimits& limits,
+                                                                 const OutputUnit& unit) const {
   const auto now_ms = broker_clock_->HasSample() ? std::optional(broker_clock_->GetTimeMs()) : std::nullopt;
   std::string first_cause;
   std::set<std::string> row_ids;
   for (ByteReader reader(staged_bytes); !reader.remaining().empty() && row_ids.size() < kMaxListedRowCount;) {
-    const StagedMessage message = ReadStagedMessage(reader);
+    const StagedMessage message = ReadUnitMessage(unit, reader);
     const std::optional<std::string> violation = FindViolation(message, limits, now_ms);
     if (!violation || IsSkipped(message)) continue;
     if (row_ids.empty()) first_cause = fmt::format("{}: {}", DescribeMessage(message), *violation);

@@ -62,8 +62,9 @@ class MessageValidator {
   TopicLimits FetchLimits() const;
   std::optional<std::string> FindViolation(const StagedMessage& message, const TopicLimits& limits,
                                            std::optional<int64_t> now_ms) const;
-  // Returns the message of an error if any row is invalid.
-  std::optional<std::string> DescribeInvalidRows(std::string_view staged_bytes, const TopicLimits& limits) const;
+  // Returns the message of an error if any row is invalid. `unit` is given if the bytes are one of its segments.
+  std::optional<std::string> DescribeInvalidRows(std::string_view staged_bytes, const TopicLimits& limits,
+                                                 const OutputUnit& unit = {}) const;
 
   const std::shared_ptr<ConnectionContext> connection_context_;
   const std::string table_name_;

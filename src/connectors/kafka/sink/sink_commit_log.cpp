@@ -10,6 +10,9 @@
 namespace lockstep {
 namespace {
 
+// Successive generations write their intents under different keys, so that compaction does not replace an intent by the
+// delayed one of a fenced publisher (journal/bug-413-marker-keys.md).
+constexpr uint64_t kIntentSlotCount = 8;
 constexpr std::chrono::seconds kSettingsRefreshInterval{1};
 constexpr std::chrono::seconds kUnreadableSettingsRetryInterval{600};
 
@@ -40,7 +43,14 @@ SinkCommitLog::SinkCommitLog(std::shared_ptr<const KafkaSinkOptions> options, st
       log_(client_,
            OpenMarkerTopic(client_, options_->marker_topic,
                            missing_topic_policy == MissingTopicPolicy::kCreate ? &output_topic_ : nullptr),
-           *options_->broker_clock) {}
+           *options_->broker_clock) {
+  options_->partitioner->SetPartitionCount(output_topic_.leaders.size());
+}
+
+void SinkCommitLog::RefreshOutputTopic() {
+  RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(client_, output_topic_); });
+  options_->partitioner->SetPartitionCount(output_topic_.leaders.size());
+}
 
 ClaimedDestination SinkCommitLog::Claim(const SinkClaim& claim) {
   UpdateMarkerTopic(client_, log_.topic(), output_topic_);
@@ -98,8 +108,8 @@ PublishedMarker SinkCommitLog::FindCompleteness(const Markers& markers) const {
   return marker == markers.end() ? PublishedMarker{} : DecodeMarker(marker->second.value, job_id_);
 }
 
-MarkerSnapshot SinkCommitLog::ReadCheckedMarkers(const PublisherOptions& publisher) {
-  MarkerSnapshot markers = log_.ReadFromStart();
+const MarkerSnapshot& SinkCommitLog::ReadCheckedMarkers(const PublisherOptions& publisher) {
+  const MarkerSnapshot& markers = log_.ReadFromStart();
   CheckOwner(markers.committed);
   if (publisher.destination_id && publisher.destination_id != GetDestinationId()) {
     throw JobError("{} is not the topic that the leader claimed; give all nodes the same brokers, and resume the job",
@@ -110,7 +120,7 @@ MarkerSnapshot SinkCommitLog::ReadCheckedMarkers(const PublisherOptions& publish
 }
 
 ShardMarkers SinkCommitLog::ReadProgress(const PublisherOptions& publisher) {
-  const MarkerSnapshot markers = ReadCheckedMarkers(publisher);
+  const MarkerSnapshot& markers = ReadCheckedMarkers(publisher);
   const std::string key = GetProgressPrefix() + std::to_string(publisher.shard_index);
   ShardMarkers shard{.takeover_offset = markers.barrier_offset};
   std::pair<int64_t, int16_t> last_order(-1, 0);  // The takeover offset and the epoch.
@@ -122,32 +132,39 @@ ShardMarkers SinkCommitLog::ReadProgress(const PublisherOptions& publisher) {
     if (marker.value.value("topic", "") == options_->topic) shard.last_transaction = record;
     if (markers.MayHaveAbortAfter(marker)) shard.outcome = MarkerOutcome::kDisputed;
   }
-  // A fenced publisher can still write an intent, so each takeover has its own key, and offsets do not order them.
+  // A fenced publisher can still write an intent, so offsets do not order them.
   const std::string intent_prefix = GetIntentPrefix(publisher.shard_index);
-  std::map<int64_t, std::string> intent_keys;  // By takeover offset.
+  const std::string takeover_key = GetTakeoverKey(publisher.shard_index);
+  if (const auto entry = markers.committed.find(takeover_key); entry != markers.committed.end()) {
+    const auto decode_generation = [](const nlohmann::json& value) { return value.at("generation").get<uint64_t>(); };
+    shard.generation = ParseMarker(takeover_key, entry->second, decode_generation) + 1;
+  }
   for (const auto& [intent_key, intent] : markers.committed) {
     if (!intent_key.starts_with(intent_prefix) || intent_key.find('/', intent_prefix.size()) != std::string::npos)
       continue;
     const std::optional<TransactionRecord> record = ParseMarker(intent_key, intent, DecodeTransactionRecord);
+    if (record) shard.generation = std::max(shard.generation, record->generation + 1);
     if (!record || intent.value.at("topic") != options_->topic) continue;
-    intent_keys[record->takeover_offset] = intent_key;
     if (const std::pair order(record->takeover_offset, record->producer.epoch); order > last_order) {
       last_order = order;
       shard.last_transaction = record;
       shard.outcome = MarkerOutcome::kAborted;
     }
   }
-  for (const auto& [takeover_offset, intent_key] : intent_keys) {
-    if (takeover_offset < last_order.first) log_.Write(intent_key, nlohmann::json::object());
-  }
   return shard;
+}
+
+void SinkCommitLog::RecordTakeover(int shard_index, const ShardMarkers& markers) {
+  log_.Write(GetTakeoverKey(shard_index),
+             {{"takeover_offset", markers.takeover_offset}, {"generation", markers.generation}});
 }
 
 int64_t SinkCommitLog::WriteProgress(const PublisherOptions& publisher, const TransactionRecord& record,
                                      const std::string& transactional_id) {
   nlohmann::json value = EncodeTransactionRecord(record);
   value["topic"] = options_->topic;
-  log_.Write(GetIntentPrefix(publisher.shard_index) + std::to_string(record.takeover_offset), value);
+  log_.Write(fmt::format("{}slot-{}", GetIntentPrefix(publisher.shard_index), record.generation % kIntentSlotCount),
+             value);
   std::vector<OutgoingBatch> batches = {
       log_.MakeBatch(GetProgressPrefix() + std::to_string(publisher.shard_index), value, record.producer)};
   ProduceBatches(client_, transactional_id, batches);
@@ -178,7 +195,7 @@ void SinkCommitLog::CheckOutputTopic() {
 }
 
 void SinkCommitLog::CheckEarlierProgress(const PublisherOptions& publisher, int64_t marker_offset) {
-  const MarkerSnapshot markers = log_.ReadUntil(marker_offset);
+  const MarkerSnapshot& markers = log_.ReadUntil(marker_offset);
   CheckHistory(markers.committed, publisher);
   for (const auto& [key, marker] : markers.uncommitted) {
     if (marker.offset < marker_offset && FindConflict(key, marker, publisher)) {
@@ -258,6 +275,10 @@ std::string SinkCommitLog::GetCompletenessKey() const { return GetCompletenessPr
 
 std::string SinkCommitLog::GetProgressPrefix() const {
   return fmt::format("progress/{}/{}/", job_id_, options_->table_name);
+}
+
+std::string SinkCommitLog::GetTakeoverKey(int shard_index) const {
+  return fmt::format("takeover/{}/{}/{}", job_id_, options_->table_name, shard_index);
 }
 
 std::string SinkCommitLog::GetIntentPrefix(int shard_index) const {

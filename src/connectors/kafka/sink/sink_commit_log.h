@@ -6,6 +6,7 @@
 #include <string>
 
 #include "connectors/kafka/sink/marker_log.h"
+#include "connectors/kafka/sink/message_partitioner.h"
 #include "connectors/kafka/sink/message_validator.h"
 #include "connectors/kafka/sink/transaction_coordinator.h"
 #include "connectors/kafka/sink/transaction_record.h"
@@ -14,15 +15,13 @@
 
 namespace lockstep {
 
-enum class KafkaPartitioner { kDefault, kFixed };
-
 struct KafkaSinkOptions {
   std::string table_name;
   std::string topic;
   std::string marker_topic;
   std::string transactional_id_prefix;
   std::chrono::milliseconds transaction_timeout{};
-  KafkaPartitioner partitioner = KafkaPartitioner::kDefault;
+  std::shared_ptr<MessagePartitioner> partitioner;
   KafkaCodec codec = KafkaCodec::kNone;
   size_t max_batch_size = 0;
   std::shared_ptr<ConnectionContext> connection_context;
@@ -51,6 +50,7 @@ struct ShardMarkers {
   std::optional<TransactionRecord> last_transaction;
   MarkerOutcome outcome = MarkerOutcome::kCommitted;  // Of `last_transaction`.
   int64_t takeover_offset = 0;                        // For the reader's own records.
+  uint64_t generation = 1;                            // Likewise.
 };
 
 // A command that only reads a job's output creates no topic.
@@ -82,9 +82,11 @@ class SinkCommitLog {
   PublishedMarker ReadOwnCompleteness(const PublisherOptions& publisher);
   OutgoingBatch MakeCompletenessBatch(const nlohmann::json& marker, ProducerIdentity producer);
 
-  // The result is final only while the caller's producer epoch for the shard is the current one. Clears the intents
-  // that a later transaction has superseded.
+  // The result is final only while the caller's producer epoch for the shard is the current one.
   ShardMarkers ReadProgress(const PublisherOptions& publisher);
+  // Precedes the first request of a takeover's first transaction. That request fails if the producer has been fenced,
+  // so the successor of a publisher that writes an intent has a later generation.
+  void RecordTakeover(int shard_index, const ShardMarkers& markers);
   // Writes `record` as an intent outside the transaction, which outlasts an abort and compaction, and then as the
   // progress marker inside it. Returns the marker's offset.
   int64_t WriteProgress(const PublisherOptions& publisher, const TransactionRecord& record,
@@ -95,6 +97,9 @@ class SinkCommitLog {
   // if it is undecided. So only one of two diverged copies of a job commits, whatever their transactional ids.
   void CommitMarker(const PublisherOptions& publisher, int64_t marker_offset, TransactionCoordinator& coordinator,
                     ProducerIdentity producer);
+
+  // Fetches its leaders and partition count again. Throws as RefreshTopic does.
+  void RefreshOutputTopic();
 
   // Precedes a transaction. Follows a change of the output topic's min.insync.replicas, and throws as Claim does.
   void RefreshMarkerTopicSettings();
@@ -118,12 +123,13 @@ class SinkCommitLog {
   // Confirms the publisher's ownership before it throws for a conflict.
   void CheckHistory(const Markers& markers, const PublisherOptions& publisher) const;
   void CheckEarlierProgress(const PublisherOptions& publisher, int64_t marker_offset);
-  MarkerSnapshot ReadCheckedMarkers(const PublisherOptions& publisher);
+  const MarkerSnapshot& ReadCheckedMarkers(const PublisherOptions& publisher);
   PublishedMarker FindCompleteness(const Markers& markers) const;
   std::string GetClaimPrefix() const;
   std::string GetCompletenessPrefix() const;
   std::string GetCompletenessKey() const;
   std::string GetProgressPrefix() const;
+  std::string GetTakeoverKey(int shard_index) const;
   std::string GetIntentPrefix(int shard_index) const;
   // Returns the job that claimed the output topic first, or an empty string.
   std::string FindOwner(const Markers& markers) const;

@@ -6,14 +6,16 @@
 
 #include "common/bytes.h"
 #include "connectors/kafka/message_layout.h"
+#include "connectors/sink_committer.h"
 #include "connectors/sink_encoder.h"
 
 // A Kafka sink stages each row as a timestamp and a record's body in wire form, so that publishing only copies it.
 namespace lockstep {
 
 struct StagedMessage {
-  int64_t timestamp = -1;  // -1 for the time of publishing.
-  std::string_view body;   // As for RecordBatchBuilder::AddRecord.
+  int64_t timestamp = -1;                 // -1 for the time of publishing.
+  std::string_view body;                  // As for RecordBatchBuilder::AddRecord.
+  std::optional<uint64_t> partition_key;  // See OutputUnit::has_partition_keys.
 
   std::string_view GetKey() const;
   std::string_view GetValue() const;
@@ -22,6 +24,14 @@ struct StagedMessage {
 
 inline StagedMessage ReadStagedMessage(ByteReader& reader) {
   return {static_cast<int64_t>(reader.ReadVarint()) - 1, reader.ReadString()};
+}
+
+// Reads a row of a segment of `unit`.
+inline StagedMessage ReadUnitMessage(const OutputUnit& unit, ByteReader& reader) {
+  const auto partition_key = unit.has_partition_keys ? std::optional(reader.ReadVarint()) : std::nullopt;
+  StagedMessage message = ReadStagedMessage(reader);
+  message.partition_key = partition_key;
+  return message;
 }
 
 // Throws PlanError if `table` has a metadata column that is not VIRTUAL and cannot be written.

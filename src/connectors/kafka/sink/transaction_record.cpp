@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/bytes.h"
+#include "connectors/kafka/sink/message_partitioner.h"
 
 namespace lockstep {
 namespace {
@@ -10,30 +10,15 @@ namespace {
 // The rotation of partitions continues in the next segment as if each had this size. Stored records depend on it.
 constexpr uint64_t kNominalSegmentSize = 4 << 20;
 
-// MurmurHash2 with the seed of Kafka's Java client.
-uint32_t HashKey(std::string_view key) {
-  constexpr uint32_t kMultiplier = 0x5bd1e995;
-  uint32_t hash = 0x9747b28c ^ static_cast<uint32_t>(key.size());
-  for (; key.size() >= sizeof(uint32_t); key.remove_prefix(sizeof(uint32_t))) {
-    const uint32_t word = LoadUnaligned<uint32_t>(key.data()) * kMultiplier;
-    hash = hash * kMultiplier ^ (word ^ word >> 24) * kMultiplier;
-  }
-  if (!key.empty()) {
-    uint32_t word = 0;
-    std::memcpy(&word, key.data(), key.size());
-    hash = (hash ^ word) * kMultiplier;
-  }
-  hash = (hash ^ hash >> 13) * kMultiplier;
-  return hash ^ hash >> 15;
-}
-
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartitionAssignment, partition_count, first_partition, is_fixed, sticky_size)
 
-int32_t PartitionAssignment::ChoosePartition(std::string_view key, PublishProgress position) const {
+int32_t PartitionAssignment::ChoosePartition(const StagedMessage& message, PublishProgress position) const {
+  if (message.partition_key) return static_cast<int32_t>(*message.partition_key % partition_count);
   if (is_fixed) return first_partition;
-  if (key.data() != nullptr) return static_cast<int32_t>(HashKey(key) & 0x7fffffff) % partition_count;
+  if (const std::optional<uint32_t> hash = HashMessageKey(message))
+    return static_cast<int32_t>(*hash) % partition_count;
   const uint64_t rotation_count =
       position.segment_count * (kNominalSegmentSize / sticky_size + 1) + position.byte_count / sticky_size;
   return static_cast<int32_t>((first_partition + rotation_count) % partition_count);
@@ -62,7 +47,8 @@ nlohmann::json EncodeTransactionRecord(const TransactionRecord& record) {
           {"assignment", record.start.assignment},
           {"ranges", std::move(ranges)},
           {"producer", {record.producer.id, record.producer.epoch}},
-          {"takeover_offset", record.takeover_offset}};
+          {"takeover_offset", record.takeover_offset},
+          {"generation", record.generation}};
 }
 
 std::optional<TransactionRecord> DecodeTransactionRecord(const nlohmann::json& object) {
@@ -70,7 +56,8 @@ std::optional<TransactionRecord> DecodeTransactionRecord(const nlohmann::json& o
   TransactionRecord record{.end = DecodeProgress(object),
                            .branch_id = object.at("branch_id"),
                            .producer = {object.at("producer").at(0), object.at("producer").at(1)},
-                           .takeover_offset = object.at("takeover_offset")};
+                           .takeover_offset = object.at("takeover_offset"),
+                           .generation = object.value("generation", uint64_t{0})};
   const uint64_t checkpoint_id = record.end.checkpoint_id;
   record.start.progress = {checkpoint_id, object.at("start").at(0), object.at("start").at(1)};
   record.start.assignment = object.at("assignment");

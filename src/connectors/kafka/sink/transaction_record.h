@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "connectors/kafka/protocol/record_batch.h"
+#include "connectors/kafka/sink/staged_messages.h"
 
 namespace lockstep {
 
@@ -26,12 +27,13 @@ struct PublishProgress {
 // Maps a unit's messages to partitions, whatever the transactions and batches that carry them.
 struct PartitionAssignment {
   int32_t partition_count = 1;
+  // These apply to units without partition keys: those of format 2, and of commands that write a sink directly.
   int32_t first_partition = 0;
   bool is_fixed = false;     // All messages go to `first_partition`.
   uint64_t sticky_size = 1;  // Messages without a key change their partition after this many staged bytes.
 
-  // `position` is that of the message's start. A key gets the partition that Kafka's Java client chooses.
-  int32_t ChoosePartition(std::string_view key, PublishProgress position) const;
+  // `position` is that of the message's start.
+  int32_t ChoosePartition(const StagedMessage& message, PublishProgress position) const;
 };
 
 // Which messages of a shard are committed.
@@ -60,8 +62,9 @@ struct TransactionRecord {
   uint64_t branch_id = 0;
   std::vector<WrittenRange> ranges;
   ProducerIdentity producer;
-  int64_t takeover_offset =
-      0;  // Where the publisher read the marker topic. With the epoch it orders a shard's records.
+  // Where the publisher read the marker topic. With the epoch it orders a shard's records.
+  int64_t takeover_offset = 0;
+  uint64_t generation = 0;  // Counts the shard's takeovers that began a transaction. It selects the key of the intent.
 };
 
 nlohmann::json EncodeTransactionRecord(const TransactionRecord& record);

@@ -39,14 +39,15 @@ bool TransactionWriter::IsFull() const {
   return flushed_size_ >= flush_size_limit_.transaction_size() || Clock::now() >= deadline_;
 }
 
-void TransactionWriter::AppendSegment(std::string_view segment) {
+void TransactionWriter::AppendSegment(const OutputUnit& unit) {
   PublishProgress& end = record_.end;
+  const std::string segment = unit.segment_loaders.at(end.segment_count)();
   LOCKSTEP_CHECK(end.byte_count <= segment.size(), "byte {} lies outside segment {} of checkpoint {}", end.byte_count,
                  end.segment_count, end.checkpoint_id);
   publish_time_ms_ = options_.broker_clock->GetTimeMs();
-  for (ByteReader reader(segment.substr(end.byte_count)); !reader.remaining().empty();) {
+  for (ByteReader reader(std::string_view(segment).substr(end.byte_count)); !reader.remaining().empty();) {
     const size_t earlier_flushed_size = flushed_size_;
-    AppendMessage(ReadStagedMessage(reader));
+    AppendMessage(ReadUnitMessage(unit, reader));
     end.byte_count = segment.size() - reader.remaining().size();
     if (flushed_size_ != earlier_flushed_size && end.byte_count < segment.size() && IsFull()) return;
   }
@@ -54,7 +55,7 @@ void TransactionWriter::AppendSegment(std::string_view segment) {
 }
 
 void TransactionWriter::AppendMessage(const StagedMessage& message) {
-  PartitionState& partition = partitions_[record_.start.assignment.ChoosePartition(message.GetKey(), record_.end)];
+  PartitionState& partition = partitions_[record_.start.assignment.ChoosePartition(message, record_.end)];
   if (record_.end < partition.committed_position) return;
   if (options_.validator->IsSkipped(message)) return commit_log_.RecordSkippedRow(record_.end.checkpoint_id, message);
   const size_t size = message.body.size() + kMaxRecordOverhead;

@@ -23,9 +23,9 @@ class TransactionWriter {
   // Whether the transaction should be committed, because of its size or its age.
   bool IsFull() const;
 
-  // Appends the uncommitted messages of `segment`, which contains end(), until the transaction is full. It advances
-  // end() by at least one message.
-  void AppendSegment(std::string_view segment);
+  // Appends the uncommitted messages of the segment of `unit` that contains end(), until the transaction is full. It
+  // always advances end().
+  void AppendSegment(const OutputUnit& unit);
 
   // Commits the messages together with the shard's progress marker.
   void Commit();

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "common/bytes.h"
+#include "connectors/sink_partitioner.h"
+#include "runtime/output_segment.h"
+
+// The staged output of a sink with a SinkPartitioner (docs/checkpoint-format.md).
+namespace lockstep {
+
+// Each writer has a transactional id, connections, and markers that every takeover of the sink reads.
+inline constexpr uint32_t kMaxWriterCount = 32;
+
+// Returns range number `index` of the `count` ranges that divide `partition_count` partitions. A single range has all
+// partitions, whatever their count.
+proto::PartitionRange MakePartitionRange(uint32_t partition_count, uint32_t index, uint32_t count);
+
+// False only if no row can belong to both.
+bool MayOverlap(const proto::PartitionRange& left, const proto::PartitionRange& right);
+
+struct SortedRow {
+  OutputKey key;
+  uint32_t partition_key = 0;
+  bool is_keyed = false;  // Otherwise `partition_key` selects only the writer.
+  std::string_view staged_bytes;
+};
+
+// `previous_key` is that of the preceding row of the segment, or the default for its first row.
+SortedRow ReadSortedRow(ByteReader& reader, OutputKey previous_key);
+
+struct SortedRun {
+  proto::SortedRun description;
+  std::vector<std::string> segments;
+};
+
+// Sorts the rows of `output`, keeping the order of equal keys, and divides them by partition if they are many.
+std::vector<SortedRun> SortOutput(std::vector<OutputSegment> output, const SinkPartitioner& partitioner,
+                                  int node_index);
+
+}  // namespace lockstep

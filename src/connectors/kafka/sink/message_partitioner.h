@@ -1,0 +1,30 @@
+#pragma once
+
+#include <atomic>
+
+#include "connectors/kafka/sink/staged_messages.h"
+#include "connectors/sink_partitioner.h"
+
+namespace lockstep {
+
+// Returns the hash by which Kafka's Java client chooses the partition, or nothing for a message without a key.
+std::optional<uint32_t> HashMessageKey(const StagedMessage& message);
+
+class MessagePartitioner final : public SinkPartitioner {
+ public:
+  // With `is_fixed`, all messages of a node go to one partition.
+  explicit MessagePartitioner(bool is_fixed) : is_fixed_(is_fixed) {}
+
+  bool is_fixed() const { return is_fixed_; }
+  void SetPartitionCount(uint32_t partition_count) { partition_count_ = partition_count; }
+
+  uint32_t GetPartitionCount() const override { return partition_count_; }
+  std::string_view GetFirstRow(std::string_view staged_bytes) const override;
+  std::optional<uint32_t> ComputePartitionKey(std::string_view row, int node_index) const override;
+
+ private:
+  const bool is_fixed_;
+  std::atomic<uint32_t> partition_count_ = 0;
+};
+
+}  // namespace lockstep

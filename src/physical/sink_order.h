@@ -1,0 +1,16 @@
+#pragma once
+
+#include "physical/stream_builder.h"
+
+// The rows of a sink with a SinkPartitioner are published by ascending rank (RowOrder::GetRanks). The rank of a source
+// row is that of its order key. That of a window's result is its fire time, and that of any other its event time.
+namespace lockstep {
+
+// Returns a stream with the rows of `input`, the output of the stateful `node`, and with their ranks.
+StreamId AddResultRanks(const LogicalNode& node, StreamId input, StreamBuilder& builder);
+
+// Whether all rows of the sink are results of windows that one watermark fires. A row can then wait for that watermark
+// without waiting for more input.
+bool HasSingleWindowOrder(const LogicalPlan& plan, int sink_index);
+
+}  // namespace lockstep
