@@ -103,6 +103,29 @@ TEST(RefusalRules, ConstantTestOfWindowBound) {
        format_sum("qty", "window_end = window_end"), format_sum("score", "window_end = window_end", "tumbled")});
 }
 
+TEST(RefusalRules, SessionsWithEqualEnds) {
+  const auto format_join = [](const char* marker, const char* right, const char* condition) {
+    return fmt::format(
+        "SELECT l.id FROM sessions l {}JOIN {} r ON l.window_start = r.window_start AND l.window_end = r.window_end "
+        "AND {}",
+        marker, right, condition);
+  };
+  const auto format_ranking = [](const char* marker, const char* key, const char* order) {
+    return fmt::format(
+        "SELECT id FROM sessions QUALIFY {}ROW_NUMBER() OVER (PARTITION BY window_start, window_end, {} ORDER BY {}) = "
+        "1",
+        marker, key, order);
+  };
+  const char* totals = "(SELECT tag, window_start, window_end FROM sessions GROUP BY tag, window_start, window_end)";
+  const char* others = "(SELECT * FROM SESSION(TABLE asks PARTITION BY tag, DESCRIPTOR(ts), INTERVAL '5' SECOND))";
+  ExpectVerdicts("CAST(window_start AS STRING)",
+                 {format_join("", totals, "l.tag = r.tag"), format_join("^", others, "l.tag = r.tag"),
+                  format_join("^", "sessions", "l.id = r.id"),
+                  format_join("", others, "CAST(l.window_start AS STRING) = CAST(r.window_start AS STRING)"),
+                  format_ranking("", "tag", "qty"), format_ranking("", "CAST(window_start AS STRING)", "ts"),
+                  format_ranking("^", "id", "qty"), format_ranking("^", "id", "ts")});
+}
+
 TEST(RefusalRules, EntryOrderOfAvroMap) {
   ExpectVerdicts("MAP from an Avro file",
                  {"SELECT labels, labels['a'] AS a, ARRAY_CONTAINS(MAP_KEYS(labels), 'b') AS b FROM archive",

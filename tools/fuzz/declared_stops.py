@@ -38,6 +38,7 @@ REASONS = {
     "sign of this constant -0.0": "text of a parsed -0.0",
     "NOT NULL DECIMAL that can overflow": "overflow in a join condition",
     "condition on a window bound is constant": "constant test of a window bound in an aggregate",
+    "sessions with the same end": "join or ranking of sessions with equal ends",
 }
 
 

@@ -90,6 +90,11 @@ void AddRefusals(QueryState& state) {
   std::ranges::move(kFindRefusals(*state.input.relation), std::back_inserter(state.query.refusals));
 }
 
+template <auto kFindRefusals>
+void AddOperatorRefusals(QueryState& state) {
+  std::ranges::move(kFindRefusals(state.query.root), std::back_inserter(state.query.refusals));
+}
+
 template <auto kRewrite>
 void RewriteRelation(QueryState& state) {
   state.relation = kRewrite(state.relation);
@@ -157,10 +162,6 @@ void KeepSinkSurrogates(QueryState& state) {
     *root = KeepCopiedSurrogates(*root, *state.query.sink);
 }
 
-void AddJoinRefusals(QueryState& state) {
-  std::ranges::move(FindUnguardedJoinOverflows(state.query.root), std::back_inserter(state.query.refusals));
-}
-
 void ApplyWindowEndBounds(QueryState& state) {
   state.query.root = RestrictWindowEnds(state.query.root, state.window_end_bounds);
 }
@@ -196,7 +197,8 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"KeepCastSurrogates", RewriteRoot<KeepCastSurrogates>},
     {"KeepCopiedSurrogates", KeepSinkSurrogates},
     {"KeepComparedSurrogates", RewriteRoot<KeepComparedSurrogates>},
-    {"FindUnguardedJoinOverflows", AddJoinRefusals},
+    {"FindUnguardedJoinOverflows", AddOperatorRefusals<FindUnguardedJoinOverflows>},
+    {"FindConfusableSessions", AddOperatorRefusals<FindConfusableSessions>},
     {"GuardResultOverflows", RewriteRoot<GuardResultOverflows>},
     {"ReplaceKeyAverages", RewriteRoot<ReplaceKeyAverages>},
     {"RestrictWindowEnds", ApplyWindowEndBounds},

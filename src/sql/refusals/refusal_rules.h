@@ -31,4 +31,8 @@ Refusals FindConstantBoundTests(const Relation& query);
 // Results that depend on the order of the entries of a MAP from an Avro file.
 Refusals FindAvroMapOrderUses(const Relation& query);
 
+// A window join, Top-N or deduplication whose rows of one key can belong to different sessions with the same end. This
+// rule reads the operators instead, since they show which rows form the sessions.
+Refusals FindConfusableSessions(const LogicalNodePtr& root);
+
 }  // namespace lockstep

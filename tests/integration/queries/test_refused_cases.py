@@ -35,6 +35,7 @@ EXPECTED_MESSAGES = {
     "not_null_in_list_exceeds_decimal_precision": "remove it, since it matches no value",
     "selected_in_list_exceeds_decimal_precision": "remove it, since it matches no value",
     "not_null_overflow_in_join_condition": "compute that value with TRY_CAST",
+    "sessions_with_equal_ends": "also equate CAST(window_start AS STRING) of both sides",
     "mini_batch_dedup_order": "remove the setting",
     "mini_batch_keeps_late_rows": "remove the setting",
 }
