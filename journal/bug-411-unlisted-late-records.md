@@ -24,6 +24,9 @@ Window aggregates classify only rows that were already on the path for late rows
 `time >= max(start, min_open_end) && time <= end` instead of `time >= start && max(time, min_open_end) <= end`, which has the same operations.
 Joins and OVER add one comparison of values that they have already loaded. State and its format are unchanged.
 
+Vireo from files (3.6 million events, a new seed, 2 threads, a loaded 32-core machine), alternately: release 0.3.0 took 2.32, 2.68 and 2.35 CPU-seconds,
+and this change with others since the release 2.43, 2.33 and 1.98, with equal rows. Any difference is below the noise.
+
 ## Tests
 
 `test_partly_late_records.py` runs nine queries on sorted input and with one delayed record; the outputs differ, and exactly that record is listed.

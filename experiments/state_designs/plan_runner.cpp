@@ -55,8 +55,7 @@ class PlanRunner::Output final : public OperatorOutput {
   Output(PlanRunner& runner, int node_index) : runner_(runner), node_index_(node_index) {}
 
   void Emit(int output_index, Batch rows) override { runner_.Route({node_index_, output_index}, rows); }
-  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> /*rows*/,
-                      Lateness /*lateness*/) override {}
+  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> /*rows*/) override {}
 
  private:
   PlanRunner& runner_;
