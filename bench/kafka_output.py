@@ -227,6 +227,7 @@ def check_output(
     clock_offset_ms: int,
 ) -> None:
     """Raises ValueError unless every sink has exactly the expected rows up to its entry of `watermarks`."""
+    overrides = [line for line in overrides if json.loads(line)["kind"] != "name_partition"]
     overrides = [shift_override(line, -clock_offset_ms) for line in overrides]
     if stream.rate * stream.rate_factor * stream.seconds <= MAX_REFERENCE_EVENT_COUNT:
         command = build_replay_command(binary, "reference", directory / "reference", overrides)

@@ -1,1 +1,1 @@
-lockstep_add_library(audit LAYERS job_change reference)
+lockstep_add_library(audit LAYERS job_change reference replay)

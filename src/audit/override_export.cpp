@@ -8,6 +8,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
 #include "reference/driver/override_text.h"
+#include "replay/removed_input.h"
 
 namespace lockstep {
 namespace {
@@ -42,10 +43,12 @@ void AppendEmptyPartitionEnds(const proto::Manifest& manifest, std::vector<Water
 std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan) {
   const std::vector<TablePtr>& tables = plan.logical_plan.tables;
   std::vector<nlohmann::json> lines;
+  RowCountsByPartition row_counts = ReadRowCounts(store, job.record.job_id(), job.manifest, plan.connectors);
   for (const auto& [table_index, source] : plan.connectors.sources) {
     const TableDefinition& table = *tables[table_index];
     int index = 0;
-    for (const auto& partition : DescribeReplayedPartitions(table, GetPartitions(job.manifest, table_index))) {
+    for (auto& partition : DescribeReplayedPartitions(table, GetPartitions(job.manifest, table_index))) {
+      partition.row_counts = row_counts[MakePartitionId(table_index, index)];
       lines.push_back(EncodePartitionName(table, index++, partition));
     }
   }

@@ -103,6 +103,28 @@ void CheckDeletedTopics(const proto::Manifest& manifest, const TableDefinition& 
   }
 }
 
+std::optional<std::string> FindRemovedStoredInput(const RowCountsByPartition& counts, const TableDefinition& table,
+                                                  const Source& source, const TableInput& input, int thread_count) {
+  if (!source.GetRetention()) return std::nullopt;
+  std::map<int, ReplayedRange> ranges;
+  for (int index = 0; index < std::ssize(input.partitions); ++index) {
+    const auto found = counts.find(MakePartitionId(table.table_index, index));
+    if (found == counts.end()) continue;
+    ranges[index] = {found->second, input.GetStart(index).position, input.GetStopPosition(index)};
+  }
+  return FindRemovedInput(table, source, input.partitions, std::move(ranges), thread_count);
+}
+
+void CheckRemovedInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
+                       const JobConnectors& connectors, const ReferenceOptions& options, std::string_view remedy) {
+  const RowCountsByPartition counts = ReadRowCounts(store, job.record.job_id(), job.manifest, connectors);
+  for (const auto& [index, input] : options.inputs) {
+    const std::optional<std::string> cause =
+        FindRemovedStoredInput(counts, *plan.tables[index], *connectors.sources.at(index), input, options.thread_count);
+    if (cause) throw JobError("{}. {}", *cause, remedy);
+  }
+}
+
 RecentInput ListRecentInput(const proto::Manifest& manifest, const LogicalNode& root, const JobConnectors& connectors) {
   RecentInput recent;
   for (const auto& [table_index, table] : ListScannedTables(root)) {

@@ -4,6 +4,7 @@
 
 #include "audit/stored_job.h"
 #include "reference/driver/reference_engine.h"
+#include "replay/removed_input.h"
 
 // The input of the commands that replay a stored job. A partition's identity, index and start come from the manifest:
 // resolving 'scan.startup.mode' again would give the offsets that the job has committed, or that retention has left.
@@ -17,6 +18,15 @@ TableInput ListStoredInput(const proto::Manifest& manifest, const TableDefinitio
 // 'scan.skip.deleted-topics', a reader would find its partitions empty. Blocks.
 void CheckDeletedTopics(const proto::Manifest& manifest, const TableDefinition& table, const Source& source,
                         const TableInput& input);
+
+// Describes rows of `input` that the job has read and the source has lost since, as FindRemovedInput does. Call it
+// after the replay, which compaction can overtake. `counts` are the job's. Blocks.
+std::optional<std::string> FindRemovedStoredInput(const RowCountsByPartition& counts, const TableDefinition& table,
+                                                  const Source& source, const TableInput& input, int thread_count);
+
+// Throws JobError with `remedy` if that finds something in one of `options.inputs`.
+void CheckRemovedInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
+                       const JobConnectors& connectors, const ReferenceOptions& options, std::string_view remedy);
 
 struct RecentInput {
   std::map<int, TableInput> tables;  // By table index.

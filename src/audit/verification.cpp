@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "audit/consumed_skips.h"
+#include "audit/missing_input.h"
 #include "audit/reconciliation_log.h"
 #include "audit/record_spool.h"
 #include "audit/replay_input.h"
@@ -472,6 +473,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   std::mutex late_record_mutex;
   for (const auto& [pass, queries] : GroupQueriesByPass(plan, job.manifest, sinks, options)) {
     std::vector<QueryRange> ranges;
+    std::map<int, std::optional<int64_t>> min_window_starts;
     ReferenceOptions reference{
         .overrides = pass.is_unordered ? std::vector<WatermarkOverride>() : overrides,
         .start_positions = FindStartPositions(plan, job.manifest.spec()),
@@ -488,6 +490,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       expected[query_index].payload_prefix =
           sinks.at(table_index).GetPayloadPrefix(plan.logical_plan.queries[query_index].sink->table_index);
       reference.query_indexes.push_back(query_index);
+      min_window_starts[query_index] = scope.min_window_start;
       ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
       reference.complete_watermarks[query_index] =
           pass.is_unordered && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
@@ -497,8 +500,12 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     }
     if (job.manifest.checkpoint_id() == 0) continue;
     SelectInput(store, job, plan.logical_plan, ranges, pass.is_unordered, pass.scan_scope, reference);
-    RunReferenceQueries(plan, CreateConnectorsWithSkips(plan, pass.record_skips), job.manifest, std::move(reference),
-                        expected);
+    const JobConnectors connectors = CreateConnectorsWithSkips(plan, pass.record_skips);
+    RunReferenceQueries(plan, connectors, job.manifest, reference, expected);
+    for (const auto& [query_index, reason] : FindMissingInput(
+             store, job, plan.logical_plan, connectors, reference.inputs, min_window_starts, options.thread_count)) {
+      sinks.at(queries.at(query_index)).result.undecided_reason = reason;
+    }
   }
 
   Verification verification{.checkpoint_id = job.manifest.checkpoint_id(),

@@ -18,13 +18,15 @@
 #include "reference/driver/output_writer.h"
 #include "reference/driver/override_text.h"
 #include "reference/driver/reference_engine.h"
+#include "replay/input_checks.h"
 
 namespace lockstep {
 namespace {
 
 constexpr const char* kLostInputRemedy =
     "The job's rows cannot be recomputed without those records. To run on the remaining ones, whose first windows are "
-    "partial, replace --store by --overrides with the output of 'lockstep audit --overrides'";
+    "partial, replace --store by --overrides with the output of 'lockstep audit --overrides', less its lines with "
+    "\"row_counts\"";
 
 struct ReferenceArguments {
   std::filesystem::path job_path;
@@ -122,8 +124,9 @@ ReferenceResult RunPasses(const LogicalPlan& plan, const std::vector<ReferencePa
 }
 
 // Takes the partitions, their starts, the overrides and the start of each added query from the stored job.
-std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job,
-                                           ReferenceOptions& options) {
+// `check_input` then throws JobError if the input lacks rows that the job has read.
+std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job, ReferenceOptions& options,
+                                           std::function<void()>& check_input) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, stored_job);
@@ -139,7 +142,14 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
       });
     }
   }
-  return GroupQueriesBySkips(plan, stored_job.manifest, job.connectors, options.query_indexes);
+  std::vector<ReferencePass> passes =
+      GroupQueriesBySkips(plan, stored_job.manifest, job.connectors, options.query_indexes);
+  check_input = [store, stored_job, options, passes, &job] {
+    for (const ReferencePass& pass : passes) {
+      CheckRemovedInput(*store, stored_job, job.plan, pass.connectors, options, kLostInputRemedy);
+    }
+  };
+  return passes;
 }
 
 void RunReferenceCommand(const ReferenceArguments& arguments) {
@@ -152,7 +162,17 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
     options.overrides = ReadOverrideFile(job.plan, arguments.override_path, job.connectors);
   }
   std::vector<ReferencePass> passes = {{options.query_indexes, job.connectors}};
-  if (!arguments.store.empty()) passes = ReplayStoredJob(arguments, job, options);
+  std::function<void()> check_input = [&] {
+    CheckUnreadBackfillInput(job.plan, job.connectors, {}, arguments.queries.thread_count);
+  };
+  if (arguments.store.empty()) {
+    for (const auto& [index, partitions] : CheckInputStarts(job.plan, job.connectors, options.query_indexes)) {
+      options.inputs[index] = FindInputEnds(*job.connectors.sources.at(index), partitions);
+    }
+  } else {
+    passes = ReplayStoredJob(arguments, job, options, check_input);
+  }
+  check_input();
 
   std::mutex late_record_mutex;
   std::ofstream late_record_file;
@@ -180,6 +200,7 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
       RunPasses(job.plan, passes, std::move(options), [&](int query_index, std::string staged_bytes) {
         writers.at(get_sink(query_index))->Write(std::move(staged_bytes));
       });
+  check_input();  // Compaction may have overtaken the replay.
   for (const auto& [sink, writer] : writers) {
     int64_t watermark = kMaxWatermark;
     for (const auto& [query_index, query] : result.queries) {

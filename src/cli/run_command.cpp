@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "audit/stored_job.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
@@ -22,6 +23,7 @@
 #include "cluster/jobs/job_admission.h"
 #include "cluster/transport/tcp_connection.h"
 #include "reference/driver/override_text.h"
+#include "replay/input_checks.h"
 #include "server/job_submission.h"
 #include "server/status_json.h"
 
@@ -162,6 +164,13 @@ void PrintChanges(const ChangeReport& changes) {
   if (!report.empty()) PrintOutcome(spdlog::level::info, report);
 }
 
+// Returns an empty manifest if the job is new.
+proto::Manifest ReadLastCheckpoint(ObjectStore& store) {
+  if (ReadLatestEntry(store).run_id() == 0) return {};
+  proto::Manifest manifest = ReadStoredJob(store, kRunJobName).manifest;
+  return manifest.checkpoint_id() == 0 ? proto::Manifest() : manifest;
+}
+
 void RunJob(const RunArguments& arguments) {
   const auto start_time = std::chrono::steady_clock::now();
   NodeConfiguration configuration = ConfigureNode(arguments.node, arguments.node_count);
@@ -195,6 +204,11 @@ void RunJob(const RunArguments& arguments) {
   const std::shared_ptr<const PhysicalPlan> plan = plan_provider(spec);
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
+  const int core_count = GetAvailableCpuCount();
+  if (replayed_overrides) {
+    CheckUnreadBackfillInput(plan->logical_plan, plan->connectors,
+                             ReadLastCheckpoint(*CreateRetryingStore(store, WaitForStore)), core_count);
+  }
   if (arguments.job.is_dry_run) {
     const auto preview_admission = [&] { return PreviewAdmission(*store, spec, *plan); };
     return fmt::print("{}", FormatDryRunReport(QuoteLocatedErrors(job, preview_admission)));
@@ -234,6 +248,9 @@ void RunJob(const RunArguments& arguments) {
   if (!IsJobActive(entry.jobs(0)) || arguments.node_count > 1) CollectFinishedJob(*store);
   if (!status.manifest->spec().hinted_tables().empty()) status.plan = plan_provider(status.manifest->spec());
   ReportOutcome(arguments, status, child_usage, std::chrono::steady_clock::now() - start_time);
+  if (IsJobActive(entry.jobs(0))) {
+    CheckConsumedBackfillInput(status.plan->logical_plan, status.plan->connectors, *status.manifest, core_count);
+  }
 }
 
 }  // namespace

@@ -35,14 +35,12 @@ std::vector<ReplayedPartition> DescribeReplayedPartitions(const TableDefinition&
                                                           const std::vector<PartitionInfo>& partitions) {
   if (!IsKafkaTable(table)) return {};
   const std::string startup_position = GetStartupPosition(table);
-  bool is_needed = HasMovingStart(table) || !startup_position.empty() || table.options.contains("topic-pattern");
   std::vector<ReplayedPartition> replayed;
+  replayed.reserve(partitions.size());
   for (const PartitionInfo& info : partitions) {
-    const KafkaPartition partition = KafkaPartition::FromInfo(info);
-    is_needed |= partition.partition != std::ssize(replayed);  // It is of a further topic.
-    replayed.push_back({info.name, partition.start_offset, startup_position});
+    replayed.push_back({info.name, KafkaPartition::FromInfo(info).start_offset, startup_position});
   }
-  return is_needed ? replayed : std::vector<ReplayedPartition>();
+  return replayed;
 }
 
 std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::vector<PartitionInfo> listing,
@@ -54,7 +52,7 @@ std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::
   const bool has_moving_start = HasMovingStart(table);
   const std::string startup_position = GetStartupPosition(table);
   auto next = listing.begin();
-  for (const auto& [name, start_offset, job_startup_position] : replayed) {
+  for (const auto& [name, start_offset, job_startup_position, row_counts] : replayed) {
     const auto found = std::ranges::find(next, listing.end(), name, &PartitionInfo::name);
     if (found == listing.end()) {
       throw JobError(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,17 @@
 // whereas a new listing is sorted by topic, so a replay without the job's store needs the job's order.
 namespace lockstep {
 
+// By position in a partition: how many rows a job has read before it.
+using RowCounts = std::map<int64_t, int64_t>;
+
 struct ReplayedPartition {
   std::string name;
   int64_t start_offset = 0;
   std::string startup_position;  // The job's timestamp or specific offsets, in those startup modes.
+  RowCounts row_counts;
 };
 
-// Returns nothing if every new listing of `table` starts with `partitions`, at offsets that the SQL determines.
+// Returns nothing unless `table` is a Kafka table. The caller adds the `row_counts`.
 std::vector<ReplayedPartition> DescribeReplayedPartitions(const TableDefinition& table,
                                                           const std::vector<PartitionInfo>& partitions);
 

@@ -11,6 +11,7 @@
 #include "common/server_monitor.h"
 #include "connectors/outage_monitor.h"
 #include "connectors/source_offsets.h"
+#include "connectors/source_retention.h"
 #include "formats/format.h"
 
 namespace lockstep {
@@ -206,6 +207,7 @@ class Source {
   // nullptr if the source has no servers of its own.
   virtual std::shared_ptr<const ServerMonitor> GetServerMonitor() const { return nullptr; }
   virtual std::shared_ptr<SourceOffsets> GetOffsets() const { return nullptr; }
+  virtual std::shared_ptr<const SourceRetention> GetRetention() const { return nullptr; }
 
   // Returns the source's monitor, which now observes `partitions`, or nullptr if outages do not affect its idleness. If
   // no monitor has an owner, a new one starts with an outage of `outage_duration`. Does not block.

@@ -111,6 +111,7 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, sink));
   if (has_range && !layout->lineage.window) return {.is_verifiable = false};
   if (has_range && !CanLackWindow(*layout)) {
+    scope.min_window_start = selection.from;
     if (selection.from) scope.min_event_time = FindMinEventTime(*layout->root, *selection.from);
     if (selection.until) scope.max_event_time = layout->lineage.window->spec.GetFireTime(*selection.until);
   }

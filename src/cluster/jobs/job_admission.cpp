@@ -19,6 +19,7 @@
 #include "job_change/job_change.h"
 #include "job_change/ordered_results.h"
 #include "plan/refusals.h"
+#include "replay/input_checks.h"
 
 namespace lockstep {
 namespace {
@@ -86,6 +87,7 @@ ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, proto:
   const bool has_failed = record.state() == proto::JobRecord::FAILED;
   ChangeReport changes = ApplyJobToManifest(spec, plan, record.is_drained(), has_failed, read_audit, manifest);
   CheckNewSinkInputs(plan, manifest);
+  PinInputStarts(plan.logical_plan, plan.connectors, manifest);
   ProtectDueResults(store, plan, has_failed, manifest, changes);
   ProtectOrderedResults(store, plan, manifest);
   return changes;
@@ -278,6 +280,8 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
   }
   if (spec.savepoint_location().empty()) {
     for (const Query& query : plan.logical_plan.queries) EnforceRefusals(query);
+    proto::Manifest manifest;
+    PinInputStarts(plan.logical_plan, plan.connectors, manifest);
     return {};
   }
   proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));

@@ -54,25 +54,31 @@ int DecodeTableIndex(const LogicalPlan& plan, const nlohmann::json& object) {
   return (*table)->table_index;
 }
 
+int64_t DecodePosition(const nlohmann::json& object) {
+  return MakePosition(GetInteger(object, "offset", 0, kMaxOffset),
+                      object.contains("row") ? GetInteger(object, "row", 0, kMaxRowsPerRecord - 1) : 0);
+}
+
 // A table's names come in the order of their indexes.
 void DecodePartitionName(const LogicalPlan& plan, const nlohmann::json& object, JobConnectors& connectors) {
   std::vector<ReplayedPartition>& partitions = connectors.replayed_partitions[DecodeTableIndex(plan, object)];
   GetInteger(object, "partition", std::ssize(partitions), std::ssize(partitions));
   partitions.push_back({object.at("name"), GetInteger(object, "offset", 0, kMaxOffset), object.value("startup", "")});
+  for (const nlohmann::json& entry : object.value("row_counts", nlohmann::json::array())) {
+    partitions.back().row_counts[DecodePosition(entry)] = GetInteger(entry, "count", 0, INT64_MAX);
+  }
 }
 
-WatermarkOverride DecodeOverride(const LogicalPlan& plan, nlohmann::json object) {
+WatermarkOverride DecodeOverride(const LogicalPlan& plan, const nlohmann::json& object) {
   const std::string kind = object.value("kind", "advance");
   const auto* kind_name = std::ranges::find(kKindNames, kind);
   if (kind_name == kKindNames.end())
     throw PlanError("'kind' is '{}'; expected one of '{}'", kind, fmt::join(kKindNames, "', '"));
-  object.emplace("row", 0);
   WatermarkOverride entry{
       .kind = static_cast<Kind>(kind_name - kKindNames.begin()),
       .partition_id = MakePartitionId(DecodeTableIndex(plan, object),
                                       GetInteger(object, "partition", 0, (1 << kPartitionIndexBits) - 1)),
-      .position = MakePosition(GetInteger(object, "offset", 0, kMaxOffset),
-                               GetInteger(object, "row", 0, kMaxRowsPerRecord - 1)),
+      .position = DecodePosition(object),
   };
   if (HasWatermark(entry.kind)) entry.watermark = GetInteger(object, "watermark", kMinWatermark, kMaxWatermark);
   if (HasStep(entry.kind)) entry.step = DecodeStep(object.at("step"));
@@ -110,6 +116,10 @@ nlohmann::json EncodePartitionName(const TableDefinition& table, int partition_i
       {"kind", kNameKind}, {"table", table.name},   {"partition", partition_index}, {"offset", partition.start_offset},
       {"row", 0},          {"name", partition.name}};
   if (!partition.startup_position.empty()) object["startup"] = partition.startup_position;
+  for (const auto& [position, count] : partition.row_counts) {
+    object["row_counts"].push_back(
+        {{"offset", GetOffset(position)}, {"row", position % kMaxRowsPerRecord}, {"count", count}});
+  }
   return object;
 }
 

@@ -77,8 +77,9 @@ def count_committed_events(directory):
 
 
 def read_audit(directory, option):
-    """`option` is --json for the totals, --records or --overrides."""
-    return [json.loads(line) for line in run_lockstep(directory, "audit", "job.sql", option).stdout.splitlines()]
+    """`option` is --json for the totals, --records or --overrides. The lines that only name a partition are omitted."""
+    entries = map(json.loads, run_lockstep(directory, "audit", "job.sql", option).stdout.splitlines())
+    return [entry for entry in entries if entry.get("kind") != "name_partition"]
 
 
 def list_audit_records(directory):

@@ -6,6 +6,7 @@
 #include "connectors/kafka/source/leader_monitor.h"
 #include "connectors/kafka/source/message_decoder.h"
 #include "connectors/kafka/source/partition_listing.h"
+#include "connectors/kafka/source/topic_retention.h"
 
 namespace lockstep {
 namespace {
@@ -42,6 +43,9 @@ class KafkaSource final : public Source {
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
   std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return connection_context_; }
   std::shared_ptr<SourceOffsets> GetOffsets() const override { return offsets_; }
+  std::shared_ptr<const SourceRetention> GetRetention() const override {
+    return CreateTopicRetention(connection_context_);
+  }
 
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
     std::vector<PartitionInfo> partitions;

@@ -1,0 +1,190 @@
+#include "replay/omitted_input.h"
+
+#include <algorithm>
+
+#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/source_retention.h"
+#include "plan/lookback.h"
+#include "plan/option_reader.h"
+#include "plan/result_bounds.h"
+#include "reference/driver/table_reader.h"
+#include "replay/range_scan.h"
+#include "types/timestamp_text.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int64_t kFirstBlockOffsetCount = 1024;
+constexpr size_t kLeadingRowCount = 16;
+
+struct TimedRow {
+  int64_t offset = 0;
+  int64_t event_time = 0;
+  int64_t append_timestamp = kNoAppendTimestamp;
+};
+
+class OmittedInputSearch {
+ public:
+  OmittedInputSearch(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions,
+                     int64_t min_event_time)
+      : table_(table),
+        source_(source),
+        partitions_(partitions),
+        min_event_time_(min_event_time),
+        min_watermark_(min_event_time - FindMaxWatermarkDelay(table).value_or(0)),
+        retained_ranges_(source.GetRetention()->ListRetainedRanges(partitions)),
+        reader_(table, source, {}) {}
+
+  // `end_offsets` are by partition index. The search goes back from them in blocks of doubling size.
+  std::optional<OmittedInput> SearchBefore(std::map<int, int64_t> end_offsets) {
+    std::map<int, OffsetRange> exhausted_logs;  // The search has reached their start, which is above offset 0.
+    for (int64_t offset_count = kFirstBlockOffsetCount; !end_offsets.empty(); offset_count *= 2) {
+      std::map<int, OffsetRange> blocks;
+      for (const auto& [index, end_offset] : end_offsets) {
+        const int64_t end = std::min(end_offset, retained_ranges_[index].end);
+        blocks[index] = {std::max(end - offset_count, retained_ranges_[index].begin), end};
+      }
+      const std::map<int, TimedRow> latest_rows = FindLatestRows(blocks);
+      end_offsets.clear();
+      for (const auto& [index, block] : blocks) {
+        const auto latest = latest_rows.find(index);
+        const bool has_row = latest != latest_rows.end();
+        if (has_row && latest->second.event_time >= min_event_time_) return DescribeOmittedRow(index, latest->second);
+        if (block.begin == retained_ranges_[index].begin) {
+          if (block.begin > 0) exhausted_logs[index] = retained_ranges_[index];
+        } else if (!has_row || latest->second.event_time >= min_watermark_) {
+          end_offsets[index] = block.begin;
+        }
+      }
+    }
+    return FindExpiredInput(exhausted_logs);
+  }
+
+ private:
+  std::vector<TimedRow> DecodeRows(const RecordChunk& chunk) {
+    const SampledRows decoded = reader_.DecodeChunk(chunk);
+    std::vector<TimedRow> rows;
+    for (size_t index = 0; index < decoded.entries.size(); ++index) {
+      const std::optional<int64_t> event_time = reader_.ComputeEventTime(decoded.rows.GetRow(index));
+      if (!event_time) continue;
+      TimedRow& row = rows.emplace_back(GetOffset(decoded.entries[index].position), *event_time);
+      if (chunk.append_timestamps.empty()) continue;
+      const auto record = std::ranges::lower_bound(chunk.records, row.offset, {}, &Record::offset);
+      row.append_timestamp = chunk.append_timestamps.at(record - chunk.records.begin());
+    }
+    return rows;
+  }
+
+  // Returns the row with the greatest event time of each block that has one.
+  std::map<int, TimedRow> FindLatestRows(const std::map<int, OffsetRange>& blocks) {
+    std::map<int, TimedRow> latest_rows;
+    ScanOffsetRanges(source_, partitions_, blocks, /*thread_count=*/1, [&](const RecordChunk& chunk) {
+      for (const TimedRow& row : DecodeRows(chunk)) {
+        TimedRow& latest = latest_rows.try_emplace(chunk.partition_index, row).first->second;
+        if (row.event_time > latest.event_time) latest = row;
+      }
+      return true;
+    });
+    return latest_rows;
+  }
+
+  // The deleted records are older than required if the first retained one is, unless that one is late. Its Kafka
+  // timestamp or the rows after it must show that it is not.
+  std::optional<OmittedInput> FindExpiredInput(const std::map<int, OffsetRange>& logs) {
+    std::map<int, std::vector<TimedRow>> leading_rows;
+    ScanOffsetRanges(source_, partitions_, logs, /*thread_count=*/1, [&](const RecordChunk& chunk) {
+      std::vector<TimedRow>& rows = leading_rows[chunk.partition_index];
+      std::ranges::copy(DecodeRows(chunk), std::back_inserter(rows));
+      return rows.size() < kLeadingRowCount;
+    });
+    const auto is_old = [&](const TimedRow& row) { return row.event_time < min_watermark_; };
+    for (const auto& [index, log] : logs) {
+      const std::vector<TimedRow>& rows = leading_rows[index];
+      const auto old_row_count = static_cast<size_t>(std::ranges::find_if_not(rows, is_old) - rows.begin());
+      const int64_t append_timestamp = old_row_count > 0 ? rows.front().append_timestamp : kNoAppendTimestamp;
+      if (old_row_count >= kLeadingRowCount) continue;
+      if (append_timestamp != kNoAppendTimestamp && append_timestamp < min_watermark_) continue;
+      return OmittedInput{
+          fmt::format("{}, and the broker has deleted those of partition {} before offset {}, which may include some",
+                      DescribeRequirement(), partitions_[index].name, log.begin),
+          fmt::format("Choose a later boundary, or set the table's option '{}' to 'true' if they were all older",
+                      kTrustStartKey),
+          /*is_expired=*/true};
+    }
+    return std::nullopt;
+  }
+
+  OmittedInput DescribeOmittedRow(int partition_index, const TimedRow& row) const {
+    const PartitionInfo& partition = partitions_[partition_index];
+    return {fmt::format("{}, but partition {} starts at offset {}, and the record at offset {} has the event time {}",
+                        DescribeRequirement(), partition.name, KafkaPartition::FromInfo(partition).start_offset,
+                        row.offset, FormatEventTime(row.event_time)),
+            fmt::format("Move the table's 'scan.startup.*' back, or set its option '{}' to 'true' to omit such records",
+                        kTrustStartKey)};
+  }
+
+  std::string DescribeRequirement() const {
+    return fmt::format("the results need the records of table '{}' from the event time {} on", table_.name,
+                       FormatEventTime(min_event_time_));
+  }
+
+  std::string FormatEventTime(int64_t event_time) const {
+    const bool is_instant = table_.event_time->type.kind == TypeKind::kTimestampLtz;
+    std::string text;
+    AppendTimestamp({.millis = is_instant ? table_.time_zone.ToLocalTime(event_time) : event_time}, ' ', 0, text);
+    return is_instant ? fmt::format("{} ({} ms)", text, event_time) : text;
+  }
+
+  const TableDefinition& table_;
+  const Source& source_;
+  const std::vector<PartitionInfo>& partitions_;
+  int64_t min_event_time_;
+  int64_t min_watermark_;  // The least that a required record gives its partition.
+  std::vector<OffsetRange> retained_ranges_;
+  TableReader reader_;
+};
+
+}  // namespace
+
+std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
+                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time) {
+  if (!source.GetRetention() || !table.event_time || OptionReader(table).GetBool(kTrustStartKey, false)) return {};
+  std::map<int, int64_t> start_offsets;
+  for (int index = 0; index < std::ssize(partitions); ++index) {
+    const KafkaPartition partition = KafkaPartition::FromInfo(partitions[index]);
+    if (partition.start_offset > partition.truncation_offset) start_offsets[index] = partition.start_offset;
+  }
+  if (start_offsets.empty()) return std::nullopt;
+  if (min_event_time == kMinWatermark) {
+    const auto [index, offset] = *start_offsets.begin();
+    return OmittedInput{
+        fmt::format("the results can depend on records of table '{}' of any age, as `lockstep explain` shows, but "
+                    "partition {} starts at offset {} and the table has no option '{}'",
+                    table.name, partitions[index].name, offset, kHistoryHorizonKey),
+        "Set it to the greatest age at which a record matters, such as '2 h': the longest session, the longest time "
+        "between duplicates, or the age of the oldest version in use"};
+  }
+  try {
+    return OmittedInputSearch(table, source, partitions, min_event_time).SearchBefore(std::move(start_offsets));
+  } catch (const JobError& error) {
+    return OmittedInput{
+        fmt::format("the records around the start of table '{}' cannot be checked: {}", table.name, error.what()),
+        fmt::format("If the results need no record before its start, set the table's option '{}' to 'true' instead",
+                    kTrustStartKey)};
+  }
+}
+
+std::map<int, int64_t> FindCutoverEventTimes(const LogicalPlan& plan, const std::vector<int>& query_indexes) {
+  std::map<int, int64_t> min_event_times;
+  const int64_t boundary = plan.window_end_bounds.after;
+  if (boundary == kMinWatermark) return min_event_times;
+  for (const int query_index : query_indexes) {
+    for (const auto& [table_index, time] : FindMinEventTimes(*plan.queries[query_index].root, boundary + 1)) {
+      int64_t& min_time = min_event_times.try_emplace(table_index, time).first->second;
+      min_time = std::min(min_time, time);
+    }
+  }
+  return min_event_times;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,61 @@
+#include "replay/range_scan.h"
+
+#include <future>
+#include <semaphore>
+
+#include "connectors/kafka/source/kafka_partition.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::chrono::seconds kReadTimeout{60};
+constexpr size_t kChunkBytes = size_t{256} << 10;
+constexpr size_t kSessionBytes = size_t{32} << 20;
+
+void ScanPartitions(const Source& source, const std::map<int, PartitionInfo>& partitions,
+                    const ChunkConsumer& consume) {
+  std::counting_semaphore<> readable(0);
+  const std::unique_ptr<SourceSession> session = source.OpenSession(kSessionBytes);
+  std::map<int, std::unique_ptr<PartitionReader>> readers;
+  for (const auto& [index, partition] : partitions) {
+    readers[index] = session->OpenPartition(index, partition, {}, [&] { readable.release(); });
+  }
+  auto deadline = std::chrono::steady_clock::now() + kReadTimeout;
+  while (!readers.empty()) {
+    bool has_progress = false;
+    std::erase_if(readers, [&](const auto& entry) {
+      const ReadResult result = entry.second->Read(kChunkBytes);
+      if (result.status == ReadStatus::kPending) return false;
+      has_progress = true;
+      return result.status != ReadStatus::kData || !consume(*result.chunk);
+    });
+    if (has_progress) {
+      deadline = std::chrono::steady_clock::now() + kReadTimeout;
+    } else if (!readable.try_acquire_until(deadline) || std::chrono::steady_clock::now() > deadline) {
+      throw TransientError("Kafka partition {} could not be read within {} s",
+                           partitions.at(readers.begin()->first).name, kReadTimeout.count());
+    }
+  }
+}
+
+}  // namespace
+
+void ScanOffsetRanges(const Source& source, const std::vector<PartitionInfo>& partitions,
+                      const std::map<int, OffsetRange>& ranges, int thread_count, const ChunkConsumer& consume) {
+  LOCKSTEP_CHECK(thread_count > 0, "thread_count is {}", thread_count);
+  std::map<int, std::map<int, PartitionInfo>> partitions_by_thread;
+  for (const auto& [index, range] : ranges) {
+    if (range.begin >= range.end) continue;
+    KafkaPartition partition = KafkaPartition::FromInfo(partitions.at(index)).WithStartOffset(range.begin);
+    partition.stop_offset = range.end;
+    partitions_by_thread[index % thread_count][index] = partition.ToInfo();
+  }
+  std::vector<std::future<void>> scans;
+  scans.reserve(partitions_by_thread.size());
+  for (const auto& entry : partitions_by_thread) {
+    scans.push_back(std::async(std::launch::async, [&] { ScanPartitions(source, entry.second, consume); }));
+  }
+  for (std::future<void>& scan : scans) scan.get();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,130 @@
+"""A job with `lockstep.window-end.after` reads every record that its windows need, or is refused."""
+
+import pytest
+from cluster_client import start_cluster, submit_job, wait_for_nodes
+from cutover_jobs import COLUMNS, DIFFERENT_STATUS, SESSIONS, WINDOWS, add_settings, format_time, make_row
+from event_jobs import EVENT_COLUMNS, format_event, verify_job
+from kafka_driver import Message
+from kafka_jobs import BOUNDED, FILE_SINK, create_topic, get_table_options, read_file_rows, run_job, write_job
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from replay_jobs import get_timestamp, produce_events
+from server_process import wait_until
+
+pytestmark = pytest.mark.xdist_group("cutover_lookback")
+
+BOUNDARY = 60
+TRUSTED_START = {"scan.history.trust-start": "true"}
+# Each record of key 2 matches the one of key 1 that precedes it by 20 s.
+JOINED_WINDOWS = WINDOWS.replace(
+    "TABLE events",
+    "(SELECT b.k, b.t FROM events a JOIN events b ON a.k + 1 = b.k "
+    "AND b.t BETWEEN a.t + INTERVAL '20' SECOND AND a.t + INTERVAL '20' SECOND)",
+)
+DEDUPLICATED_WINDOWS = WINDOWS.replace(
+    "TABLE events",
+    "(SELECT k, t FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) AS n FROM events) WHERE n = 1)",
+)
+PAIRED_EVENTS = [(seconds, key) for seconds in range(80) for key in (1, 2)]
+
+
+@pytest.fixture
+def topic(driver):
+    return create_topic(driver, settings={"retention.ms": -1})
+
+
+@pytest.fixture
+def write_cutover(kafka, topic, tmp_path):
+    def write_sql(query, start_seconds, options=None):
+        source = get_table_options(kafka, topic) | BOUNDED | (options or {})
+        source |= {"scan.startup.mode": "timestamp", "scan.startup.timestamp-millis": get_timestamp(start_seconds)}
+        write_job(tmp_path, source, FILE_SINK, EVENT_COLUMNS, COLUMNS, query)
+        add_settings(tmp_path / "job.sql", after=BOUNDARY)
+
+    return write_sql
+
+
+def test_a_cutover_must_start_before_the_interval_of_a_join(write_cutover, driver, topic, tmp_path):
+    produce_events(driver, topic, PAIRED_EVENTS)
+    write_cutover(JOINED_WINDOWS, 41)
+    for command in (["run"], ["run", "--dry-run"], ["reference"]):
+        message = run_lockstep(tmp_path, *command, "job.sql", expected_status=REFUSED_STATUS).stderr
+        assert f"from the event time {format_time(40)}" in message
+    assert "lookback: events 30 s" in run_lockstep(tmp_path, "explain", "job.sql").stdout
+    write_cutover(JOINED_WINDOWS, 40)
+    run_job(tmp_path)
+    assert read_file_rows(tmp_path) == [make_row(60, 70, 2, 10), make_row(70, 80, 2, 10)]
+    verify_job(tmp_path)
+
+
+def test_a_cluster_refuses_a_late_start(write_cutover, driver, topic, tmp_path):
+    produce_events(driver, topic, PAIRED_EVENTS)
+    with start_cluster(tmp_path, 2):
+        wait_for_nodes(tmp_path, 2)
+        write_cutover(JOINED_WINDOWS, 59)
+        assert "'scan.startup.*'" in submit_job(tmp_path, "job.sql", expected_status=REFUSED_STATUS).stderr
+        write_cutover(JOINED_WINDOWS, 40)
+        submit_job(tmp_path, "job.sql")
+        wait_until(lambda: make_row(60, 70, 2, 10) in read_file_rows(tmp_path), "the first window")
+
+
+def test_verify_gives_no_verdict_on_the_windows_of_a_late_start(write_cutover, driver, topic, tmp_path):
+    produce_events(driver, topic, PAIRED_EVENTS)
+    write_cutover(JOINED_WINDOWS, 45, TRUSTED_START)
+    run_job(tmp_path)
+    assert read_file_rows(tmp_path)[0] == make_row(60, 70, 2, 5)
+    write_cutover(JOINED_WINDOWS, 45)
+    assert verify_job(tmp_path, expected_status=DIFFERENT_STATUS).splitlines()[-1].startswith("incomplete")
+    verify_job(tmp_path, "--from", format_time(70))
+
+
+def test_the_event_time_decides_and_not_the_kafka_timestamp(write_cutover, driver, topic, tmp_path):
+    """The record of second 60 is followed by more than one block of records that it does not make late."""
+    seconds = [10, 60, *[59.5] * 1500]
+    driver.produce(topic, [Message(format_event(time), timestamp=get_timestamp(10)) for time in seconds])
+    produce_events(driver, topic, [(61, 0)])
+    write_cutover(WINDOWS, 30)
+    assert "the record at offset 1 " in run_job(tmp_path, REFUSED_STATUS).stderr
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_rows"),
+    [
+        pytest.param(DEDUPLICATED_WINDOWS, [make_row(60, 70, 2, 1)], id="deduplication"),
+        pytest.param(SESSIONS, [make_row(52, 65, 1, 4), make_row(62, 66, 2, 1)], id="session"),
+    ],
+)
+def test_unbounded_history_needs_a_horizon(query, expected_rows, write_cutover, driver, topic, tmp_path):
+    produce_events(driver, topic, [(10, 3), (52, 1), (55, 1), (58, 1), (61, 1), (62, 2)])
+    write_cutover(query, 59)
+    assert "'scan.history.horizon'" in run_job(tmp_path, REFUSED_STATUS).stderr
+    write_cutover(query, 59, {"scan.history.horizon": "20 s"})
+    assert "'scan.startup.*'" in run_job(tmp_path, REFUSED_STATUS).stderr
+    write_cutover(query, 30, {"scan.history.horizon": "20 s"})
+    run_job(tmp_path)
+    assert read_file_rows(tmp_path) == expected_rows
+    verify_job(tmp_path)
+
+
+@pytest.mark.parametrize(("first_seconds", "expected_status"), [(30, 0), (50, REFUSED_STATUS)])
+def test_expired_records_must_be_older_than_the_lookback(
+    first_seconds, expected_status, write_cutover, driver, topic, tmp_path
+):
+    produce_events(driver, topic, PAIRED_EVENTS)
+    driver.delete_records(topic, 0, PAIRED_EVENTS.index((first_seconds, 1)))
+    write_cutover(JOINED_WINDOWS, 0)
+    assert ("the broker has deleted" in run_job(tmp_path, expected_status).stderr) == (expected_status != 0)
+
+
+def test_a_late_record_shows_nothing_about_the_expired_ones(write_cutover, driver, topic, tmp_path):
+    driver.produce(topic, [Message(format_event(time), timestamp=get_timestamp(62)) for time in (61, 10, 62)])
+    driver.delete_records(topic, 0, 1)
+    write_cutover(WINDOWS, 0)
+    assert "the broker has deleted" in run_job(tmp_path, REFUSED_STATUS).stderr
+
+
+def test_reconcile_finds_a_session_that_exceeds_the_horizon(write_cutover, driver, topic, tmp_path):
+    produce_events(driver, topic, PAIRED_EVENTS)
+    write_cutover(SESSIONS, 40, {"scan.history.horizon": "10 s"})
+    run_job(tmp_path)
+    arguments = ["reconcile", "job.sql", "job.sql", "--flink-until", format_time(BOUNDARY)]
+    assert "started too late" in run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
