@@ -80,6 +80,10 @@ const Sink* FlinkOutput::FindConnector(const TableDefinition& sink) const {
   return job_ ? job_->connectors.sinks.at(GetSink(sink.name).table_index).get() : nullptr;
 }
 
+bool FlinkOutput::IsInFiles(const TableDefinition& sink) const {
+  return !job_ || FindNormalizedPath(GetSink(sink.name)).has_value();
+}
+
 bool FlinkOutput::SharesDestination(const TableDefinition& sink) const {
   if (!job_) return false;
   const TableDefinition& flink_sink = GetSink(sink.name);
@@ -89,12 +93,16 @@ bool FlinkOutput::SharesDestination(const TableDefinition& sink) const {
 
 RowScanner FlinkOutput::CreateScannerWithoutSink(const TableDefinition& sink) const {
   if (job_) return SharesDestination(sink) ? CreateLineScanner({}) : CreateScanner(sink);
-  std::set<std::filesystem::path> own_paths;
+  // Both engines put a random id in a file's name.
+  const auto identify_file = [](const std::filesystem::path& file) {
+    return std::pair(weakly_canonical(file).filename(), file_size(file));
+  };
+  std::set<std::pair<std::filesystem::path, uintmax_t>> own_files;
   if (const std::optional<std::string> path = FindNormalizedPath(sink)) {
-    for (const std::filesystem::path& file : ListSinkFiles(*path)) own_paths.insert(weakly_canonical(file));
+    for (const std::filesystem::path& file : ListSinkFiles(*path)) own_files.insert(identify_file(file));
   }
   std::vector<std::filesystem::path> paths = ListSinkFiles(path_ / sink.name);
-  std::erase_if(paths, [&](const std::filesystem::path& file) { return own_paths.contains(weakly_canonical(file)); });
+  std::erase_if(paths, [&](const std::filesystem::path& file) { return own_files.contains(identify_file(file)); });
   return CreateFileScanner(sink, std::move(paths));
 }
 

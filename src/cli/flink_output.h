@@ -21,10 +21,13 @@ class FlinkOutput {
   // Returns the connector of Flink's sink with the name of `sink`, or nullptr if the output is a directory.
   const Sink* FindConnector(const TableDefinition& sink) const;
 
+  // Whether the rows of `sink` are read from files, which unlike a topic keep no trace of deleted rows.
+  bool IsInFiles(const TableDefinition& sink) const;
+
   // Whether Flink writes to the path or topic of `sink`. Blocks.
   bool SharesDestination(const TableDefinition& sink) const;
 
-  // As CreateScanner, without the files or the topic of `sink` itself. Blocks.
+  // As CreateScanner, without the topic of `sink` itself, its files and copies of them. Blocks.
   RowScanner CreateScannerWithoutSink(const TableDefinition& sink) const;
 
   // Returns the absolute path, the URL or the topic from which CreateScanner reads.

@@ -31,6 +31,8 @@ struct ReconcileArguments : StoredJobArguments {
   bool publishes_rows = false;
   bool trusts_session_columns = false;
   bool trusts_flink_retention = false;
+  bool trusts_flink_files = false;
+  std::string dumped_topic;  // "shared", "separate" or empty.
   FlinkOutputDecisions decisions;
 };
 
@@ -81,6 +83,50 @@ void PruneCutoverRows(SessionHandover& handover, ReconciliationLog& log) {
   }
   log.AppendEntry(entry);
 }
+
+// Reads the rows that consumers see in the job's sink and in Flink's. The arguments must outlive it.
+class VisibleRows {
+ public:
+  VisibleRows(const Sink& sink, RowScanner scan_flink, const SessionHandover& handover, bool may_overlap)
+      : sink_(sink), scan_flink_(std::move(scan_flink)), handover_(handover), may_overlap_(may_overlap) {}
+
+  // If Flink's output may overlap the sink, a row at a boundary that is in both is read once.
+  void Scan(const std::function<void(std::string_view row)>& consume) {
+    const auto consume_and_test_boundary = [&](std::string_view row) {
+      const int64_t earlier_row_count = handover_.boundary_row_count();
+      consume(row);
+      return handover_.boundary_row_count() != earlier_row_count;
+    };
+    std::multiset<std::string, std::less<>> sink_rows;
+    sink_.GetReader().ReadCommitted([&](std::string_view row) {
+      if (consume_and_test_boundary(row) && may_overlap_) sink_rows.emplace(row);
+    });
+    scan_flink_([&](std::string_view row) {
+      if (const auto found = sink_rows.find(row); found != sink_rows.end()) {
+        common_rows_.insert(sink_rows.extract(found));
+      } else if (consume_and_test_boundary(row)) {
+        flink_rows_.emplace_back(row);
+      }
+    });
+  }
+
+  // Whether `published_row` is in Flink's output, where it is either the publication or a repetition by Flink.
+  bool IsAmbiguous(const std::string& published_row) const {
+    return may_overlap_ &&
+           (common_rows_.contains(published_row) || std::ranges::count(flink_rows_, published_row) != 0);
+  }
+
+  // The rows at a boundary that only Flink's output has.
+  const std::vector<std::string>& flink_rows() const { return flink_rows_; }
+
+ private:
+  const Sink& sink_;
+  RowScanner scan_flink_;
+  const SessionHandover& handover_;
+  bool may_overlap_;
+  std::vector<std::string> flink_rows_;
+  std::multiset<std::string, std::less<>> common_rows_;
+};
 
 class Reconciliation {
  public:
@@ -160,6 +206,21 @@ class Reconciliation {
     return found_locations;
   }
 
+  // Returns what only the user can know about Flink's output, or an empty string.
+  std::string FindUndecidedReason(const VisibleRows& visible_rows, const proto::Reconciliation& entry,
+                                  bool depends_on_absent_files) const {
+    const auto is_ambiguous = [&](const std::string& row) { return visible_rows.IsAmbiguous(row); };
+    if (arguments_.dumped_topic.empty() && std::ranges::any_of(entry.published_rows(), is_ambiguous)) {
+      return "the dump has a row that `reconcile` has published. Add '--dumped-topic shared' if it is a dump of the "
+             "job's topic, or '--dumped-topic separate' if only Flink writes that topic, or give Flink's SQL file";
+    }
+    if (depends_on_absent_files && !arguments_.trusts_flink_files && !arguments_.trusts_flink_retention) {
+      return "Flink may have committed these sessions in a file that was deleted or archived, of which a directory "
+             "keeps no trace. Add --trust-flink-files if it has every file that Flink has committed near the boundary";
+    }
+    return "";
+  }
+
   void ReconcileSink(const TablePtr& table, const FlinkOutput& flink, const FlinkOutputDecisions& decisions) {
     const Sink& sink = *plan_.connectors.sinks.at(table->table_index);
     const std::string& job_id = job_.record.job_id();
@@ -167,15 +228,10 @@ class Reconciliation {
     const int64_t job_watermark = sink.GetReader().ReadCompleteness(job_id).value_or(kMinWatermark);
     SessionHandover handover(plan_.logical_plan, plan_.connectors, table, *store_,
                              ReadStoredJob(*store_, arguments_.job_name), arguments_.queries.thread_count);
-    std::vector<std::string> flink_rows;  // Those at a boundary.
-    const RowScanner scan_visible = [&, scan_flink = flink.CreateScannerWithoutSink(*table)](const auto& consume) {
-      sink.GetReader().ReadCommitted(consume);
-      scan_flink([&](std::string_view row) {
-        const int64_t earlier_row_count = handover.boundary_row_count();
-        consume(row);
-        if (handover.boundary_row_count() != earlier_row_count) flink_rows.emplace_back(row);
-      });
-    };
+    const bool is_topic_dump = flink.FindConnector(*table) == nullptr && table->options.contains("topic");
+    VisibleRows visible_rows(sink, flink.CreateScannerWithoutSink(*table), handover,
+                             is_topic_dump && arguments_.dumped_topic != "separate");
+    const RowScanner scan_visible = [&](const auto& consume) { visible_rows.Scan(consume); };
     ReconciliationLog log(*store_, job_id, table->table_index);
     if (arguments_.publishes_rows) PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
     const std::string flink_location = flink.GetLocation(*table);
@@ -184,8 +240,8 @@ class Reconciliation {
       scan_visible(consume);
       handover.EndVisibleRows();
     };
-    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_before_log, entry), job_watermark, flink_end_,
-                                                     entry, arguments_.trusts_session_columns);
+    HandoverResult result = handover.Reconcile(AddLoggedRows(scan_before_log, entry), job_watermark, flink_end_, entry,
+                                               arguments_.trusts_session_columns);
     const std::string expiry_evidence =
         arguments_.trusts_flink_retention ? "" : handover.FindExpiryEvidence(result, flink.FindConnector(*table));
     if (!expiry_evidence.empty()) {
@@ -195,11 +251,19 @@ class Reconciliation {
           result.missing_rows.size(), table->name, flink_location, expiry_evidence);
     }
 
+    const std::string undecided_reason = FindUndecidedReason(
+        visible_rows, entry, flink.IsInFiles(*table) && handover.CanFlinkHaveMissingRecords(result));
+    std::vector<Row> withheld_rows;
+    if (!undecided_reason.empty()) {
+      withheld_rows = std::exchange(result.missing_rows, {});
+      result.has_passed_cutover = false;
+    }
+
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(*sink.CreateEncoder(), schema, result.missing_rows);
     if (arguments_.publishes_rows) {
       RecordResult(result, missing_bytes, entry);
-      RecordFlinkRows(flink_location, flink_rows, entry);
+      RecordFlinkRows(flink_location, visible_rows.flink_rows(), entry);
       log.AppendEntry(entry);
       PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
       if (result.cutover_skip_reason.empty()) PruneCutoverRows(handover, log);
@@ -217,12 +281,21 @@ class Reconciliation {
     for (const std::string& row : result.superseded_payloads) {
       fmt::print("{}: consumers must discard Flink's row {}\n", table->name, MakePrintable(row));
     }
+    if (!result.superseded_payloads.empty()) {
+      fmt::print("{}: no command can retract a committed row, so until then those records are counted twice\n",
+                 table->name);
+    }
     for (const auto& [row, flink_payload] : result.undetermined_rows) {
       print_rows("undetermined", EncodeRows(*sink.CreateEncoder(), schema, {row}));
       fmt::print(
           "{}: the input does not show whether Flink's row {} has records of that session, so this command publishes "
           "nothing for it. Correct that key's result manually\n",
           table->name, MakePrintable(flink_payload));
+      has_undetermined_row_ = true;
+    }
+    if (!undecided_reason.empty()) {
+      print_rows("undetermined", EncodeRows(*sink.CreateEncoder(), schema, withheld_rows));
+      fmt::print("{}: nothing is published, because {}\n", table->name, undecided_reason);
       has_undetermined_row_ = true;
     }
     if (!result.cutover_skip_reason.empty()) {
@@ -282,6 +355,12 @@ void AddReconcileCommand(CLI::App& app) {
                    "No edit has changed the meaning of the committed rows' key, start and end columns");
   command.add_flag("--trust-flink-retention", arguments->trusts_flink_retention,
                    "None of Flink's rows at a boundary has expired or was archived");
+  command.add_flag("--trust-flink-files", arguments->trusts_flink_files,
+                   "Flink's directory has every file with a row near a boundary; contrary evidence is still refused");
+  command
+      .add_option("--dumped-topic", arguments->dumped_topic,
+                  "Whether the directory is a dump of the job's own topic, or of one that only Flink writes")
+      ->check(CLI::IsMember({"shared", "separate"}));
   arguments->queries.AddTo(command);
   command.footer(
       "The job may be running. Exit status 1 if a row is missing or repeated, or a session is pending or "

@@ -4,9 +4,12 @@
 #include <ranges>
 
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/manifest.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/sink_reader.h"
+#include "plan/lookback.h"
 #include "reference/window.h"
+#include "replay/omitted_input.h"
 #include "types/timestamp_text.h"
 
 namespace lockstep {
@@ -42,10 +45,6 @@ std::string FormatLocalTime(int64_t local_time) {
 }
 
 bool AreRowsEquivalent(const Row& left, const Row& right) { return !KeyLess()(left, right) && !KeyLess()(right, left); }
-
-bool EnclosesSession(const TimeRange& outer, const TimeRange& inner) {
-  return outer.start <= inner.start && inner.end <= outer.end;
-}
 
 LogicalPlan RemoveWindowFilters(LogicalPlan plan) {
   for (Query& query : plan.queries) query.root = query.unfiltered_root;
@@ -96,7 +95,7 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
   }
   GroupKeysByWrittenKey(own_rows);
   ReadCommittedSessions(scan_committed, result);
-  FindIndependentSessions();
+  AttributeRows();
 
   // The job's rows decide which of Flink's are superseded, and only the others can have the remaining records.
   const auto unemitted_rows = std::ranges::stable_partition(
@@ -104,8 +103,9 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
   for (Row& row : std::ranges::subrange(own_rows.begin(), unemitted_rows.begin())) ClassifyRow(std::move(row), result);
   for (auto& [values, key] : keys_) {
     FindRepeatedPublications(key, result);
-    RemoveSupersededRows(key);
-    result.superseded_payloads.insert(key.superseded_payloads.begin(), key.superseded_payloads.end());
+    for (const BoundaryRow& row : key.rows) {
+      if (row.is_superseded) result.superseded_payloads.insert(row.payload);
+    }
   }
   for (Row& row : unemitted_rows) ClassifyRow(std::move(row), result);
   bool has_partial_session = false;
@@ -128,13 +128,13 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
   for (std::vector<Row>* rows : {&result.missing_rows, &result.repeated_rows}) {
     for (Row& row : *rows) row.resize(sink_layout_.root->schema.size());
   }
+  CheckRemovedInput(store_, job_, plan_, connectors_, options_, kLostInputRemedy);
   return result;
 }
 
-// Rows expire in about the order of their ends.
-std::string SessionHandover::FindExpiryEvidence(const HandoverResult& result, const Sink* flink_sink) {
+std::map<int64_t, int64_t> SessionHandover::FindMinFlinkEnds(const HandoverResult& result) const {
   const WindowEndBounds& bounds = plan_.window_end_bounds;
-  std::map<int64_t, int64_t> min_ends;  // By bound, of the rows in which Flink could have committed a missing record.
+  std::map<int64_t, int64_t> min_ends;
   for (const TimeRange& session : result.missing_sessions) {
     const bool is_at_cutover = session.start + GetWindowSpec().size <= bounds.after;
     if (!is_at_cutover && session.end <= bounds.until) continue;
@@ -143,6 +143,12 @@ std::string SessionHandover::FindExpiryEvidence(const HandoverResult& result, co
     int64_t& min_end = min_ends.try_emplace(is_at_cutover ? bounds.after : bounds.until, end).first->second;
     min_end = std::min(min_end, end);
   }
+  return min_ends;
+}
+
+// Rows expire in about the order of their ends.
+std::string SessionHandover::FindExpiryEvidence(const HandoverResult& result, const Sink* flink_sink) {
+  const std::map<int64_t, int64_t> min_ends = FindMinFlinkEnds(result);
   if (min_ends.empty()) return "";
   if (flink_sink != nullptr) {
     const int64_t min_end = min_ends.begin()->second;
@@ -251,33 +257,14 @@ std::vector<Row> SessionHandover::ComputeRemainderRows() const {
   });
   for (auto& [index, tree] : remainder_trees) AdvanceWatermark(tree, kMaxWatermark, output);
   const auto get_session = [&](const Row& row) { return *FindRowWindow(*layout_.lineage.window, row); };
-  std::erase_if(output.rows, [&](const Row& row) {
-    return IsRemainderPublished(keys_.at(SelectColumns(row, layout_.lineage.key_columns)), get_session(row));
-  });
   std::ranges::stable_sort(output.rows, {}, [&](const Row& row) { return get_session(row).end; });
   return std::move(output.rows);
 }
 
 bool SessionHandover::IsRecordCommitted(const KeyState& key, int64_t local_time, const TimeRange& own) const {
-  const auto has_record = [&](const TimeRange& other) {
-    return HasRecord({other}, local_time) && HasOwnRecords(key, other, own);
-  };
-  // A row of Flink with the bounds of another own session is not foreign, but can have more records than that session.
-  return std::ranges::any_of(key.foreign_sessions, has_record) ||
-         std::ranges::any_of(key.flink_rows, [&](const FlinkRow& row) {
-           return !row.is_own_row && !key.superseded_payloads.contains(row.payload) && has_record(row.session);
-         });
-}
-
-// A published remainder with the bounds of an own session is not foreign, so IsRecordCommitted does not find it.
-bool SessionHandover::IsRemainderPublished(const KeyState& key, const TimeRange& remainder) const {
-  if (std::ranges::count(key.own_sessions, remainder) == 0) return false;
-  const bool needs_own_publication =
-      !IsEmittedByJob(remainder) && std::ranges::none_of(key.flink_rows, [&](const FlinkRow& row) {
-        return !key.superseded_payloads.contains(row.payload) && HasOwnRecords(key, row.session, remainder);
-      });
-  return std::ranges::count(key.published_sessions, remainder, &PublishedSession::session) >
-         (needs_own_publication ? 1 : 0);
+  return std::ranges::any_of(key.rows, [&](const BoundaryRow& row) {
+    return !row.is_own_session && !row.is_superseded && HasRecord({row.session}, local_time) && HasOwnRecords(row, own);
+  });
 }
 
 void SessionHandover::FindSpanningSessions(HandoverResult& result) {
@@ -315,10 +302,26 @@ void SessionHandover::FindSpanningSessions(HandoverResult& result) {
           "deleted, or 'scan.startup.*' in the SQL file must be moved back",
           layout_.table->name, FormatLocalTime(bound), FormatLocalTime(first_start - gap_ms));
     }
+    if (bound == bounds.after && !is_cutover_reconciled_) CheckJobStart(input, first_start - gap_ms);
     for (const auto& [key, session] : found_sessions) {
       std::vector<TimeRange>& spanning_sessions = keys_[key].spanning_sessions;
       if (std::ranges::count(spanning_sessions, session) == 0) spanning_sessions.push_back(session);
     }
+  }
+}
+
+// Admission has applied the declared horizon, also to records that had expired. Here the sessions are known.
+void SessionHandover::CheckJobStart(const RecentInput& input, int64_t min_local_time) const {
+  for (const auto& [index, table_input] : input.tables) {
+    const std::optional<OmittedInput> omitted =
+        FindOmittedInput(*plan_.tables[index], *connectors_.sources.at(index), GetPartitions(job_.manifest, index),
+                         GetWindowSpec().time_zone.ToInstant(min_local_time));
+    if (!omitted || omitted->is_expired) continue;
+    throw JobError(
+        "the job may have started too late for the sessions of sink `{}` at the cutover: {}. Repeat the cutover from "
+        "an "
+        "earlier start, or set the table's option '{}' to 'true' to reconcile only the records that the job has read",
+        layout_.table->name, omitted->cause, kTrustStartKey);
   }
 }
 
@@ -488,19 +491,20 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
     KeyState& key = keys_.at(*row_key);
     const auto own = std::ranges::find_if(key.own_sessions,
                                           [&](const TimeRange& session) { return IsWrittenAs(session, *written); });
-    const TimeRange session = own != key.own_sessions.end() ? *own : widest;
-    const bool is_whole =
-        std::ranges::any_of(key.unmatched_rows, [&](const Row& row) { return AreRowsEquivalent(row, values); });
+    BoundaryRow row{.session = own != key.own_sessions.end() ? *own : widest,
+                    .payload = std::string(payload),
+                    .values = values,
+                    .is_own_row = std::ranges::any_of(
+                        key.unmatched_rows, [&](const Row& other) { return AreRowsEquivalent(other, values); }),
+                    .is_own_session = own != key.own_sessions.end()};
     if (const auto published = unmatched_published_payloads_.find(payload);
         published != unmatched_published_payloads_.end()) {
       unmatched_published_payloads_.erase(published);
-      key.published_sessions.push_back({session, std::string(payload), is_whole});
-    } else if (!IsWithinBounds(*written) && !IsWithinBounds(session)) {
-      key.flink_rows.push_back({session, std::string(payload), values, is_whole});
+      row.writer = Writer::kReconcile;
+    } else if (!IsWithinBounds(*written) && !IsWithinBounds(row.session)) {
+      row.writer = Writer::kFlink;
     }
-    if (own != key.own_sessions.end()) return key.committed_sessions.push_back(*own);
-    key.foreign_sessions.push_back(GetWidestSession(*written));
-    key.foreign_payloads.emplace_back(payload);
+    key.rows.push_back(std::move(row));
   });
   if (!unchecked_rows.empty()) CheckKeysAfterEdit(std::move(unchecked_rows), result);
 }
@@ -581,17 +585,19 @@ std::optional<TimeRange> SessionHandover::ReplayRecord(OperatorTree& canonical_t
   return output.has_late_row ? std::nullopt : FindOwnSession(key, record);
 }
 
-// A late record can extend a session back over one that has fired, so sessions that overlap may share no record.
-void SessionHandover::FindIndependentSessions() {
-  const auto is_ambiguous = [&](const FlinkRow& row, const TimeRange& own) {
-    return row.session != own && SharesRecords({row.session}, own);
-  };
+// A late record can extend a session back over one that has fired. So sessions that overlap may share no record, and
+// sessions with equal bounds may have different ones.
+bool SessionHandover::IsAmbiguous(const KeyState& key, const BoundaryRow& row) const {
+  return row.writer != Writer::kJob && std::ranges::any_of(key.own_sessions, [&](const TimeRange& own) {
+           return (row.session != own || !row.is_own_row) && SharesRecords({row.session}, own);
+         });
+}
+
+void SessionHandover::AttributeRows() {
   std::map<Row, std::vector<TimeRange>, KeyLess> ambiguous_sessions;
   for (const auto& [values, key] : keys_) {
-    for (const FlinkRow& row : key.flink_rows) {
-      if (std::ranges::none_of(key.own_sessions, [&](const TimeRange& own) { return is_ambiguous(row, own); }))
-        continue;
-      ambiguous_sessions[values].push_back(row.session);
+    for (const BoundaryRow& row : key.rows) {
+      if (IsAmbiguous(key, row)) ambiguous_sessions[values].push_back(row.session);
     }
   }
   if (ambiguous_sessions.empty()) return;
@@ -604,110 +610,94 @@ void SessionHandover::FindIndependentSessions() {
     if (HasRecord(entry->second, record.local_time)) records_by_key[record.key].push_back({record, own});
   });
   const std::unique_ptr<SinkEncoder> encoder = connectors_.sinks.at(layout_.table->table_index)->CreateEncoder();
-  for (const auto& [values, records] : records_by_key) {
+  for (const auto& [values, sessions] : ambiguous_sessions) {
     KeyState& key = keys_.at(values);
-    for (const FlinkRow& row : key.flink_rows) {
-      for (const TimeRange& own : key.own_sessions) {
-        if (!is_ambiguous(row, own)) continue;
-        const Overlap overlap = ClassifyOverlap(row, own, records, *encoder);
-        if (overlap != Overlap::kShared) key.independent_sessions.emplace_back(row.session, own);
-        if (overlap == Overlap::kUndetermined) key.undetermined_overlaps.emplace_back(own, row.payload);
-      }
+    for (BoundaryRow& row : key.rows) {
+      if (row.writer == Writer::kFlink && IsAmbiguous(key, row))
+        AttributeFlinkRow(records_by_key[values], *encoder, row, key);
+    }
+    AttributePublishedRows(records_by_key[values], *encoder, key);
+  }
+}
+
+void SessionHandover::AttributeFlinkRow(const std::vector<SessionRecord>& records, SinkEncoder& encoder,
+                                        BoundaryRow& row, KeyState& key) {
+  std::vector<const SessionRecord*> enclosed_records;
+  for (const SessionRecord& entry : records) {
+    if (HasRecord({row.session}, entry.record.local_time)) enclosed_records.push_back(&entry);
+  }
+  const auto attribute_row = [&](bool compares_values) {
+    return AttributeRow(enclosed_records,
+                        [&](const auto& selected) { return GivesRow(selected, row, compares_values, encoder); });
+  };
+  std::optional<std::vector<TimeRange>> sessions = attribute_row(/*compares_values=*/true);
+  if (!sessions && trusts_session_columns_ && IsSinkChanged()) sessions = attribute_row(/*compares_values=*/false);
+  for (const TimeRange& own : key.own_sessions) {
+    if (!SharesRecords({row.session}, own) || (sessions && std::ranges::count(*sessions, own) != 0)) continue;
+    row.independent_sessions.push_back(own);
+    if (!sessions) key.undetermined_overlaps.emplace_back(own, row.payload);
+  }
+  row.is_own_session = sessions == std::vector{row.session};
+}
+
+void SessionHandover::AttributePublishedRows(const std::vector<SessionRecord>& records, SinkEncoder& encoder,
+                                             KeyState& key) {
+  std::set<const SessionRecord*> published_records;
+  for (BoundaryRow& row : key.rows) {
+    if (row.writer != Writer::kReconcile || !IsAmbiguous(key, row)) continue;
+    std::vector<const SessionRecord*> candidates;
+    std::map<const SessionRecord*, size_t> flink_row_indexes;
+    for (const SessionRecord& entry : records) {
+      const int64_t time = entry.record.local_time;
+      if (!entry.own_session || IsEmittedByJob(*entry.own_session)) continue;
+      if (!HasRecord({row.session}, time) || published_records.contains(&entry)) continue;
+      candidates.push_back(&entry);
+      const auto flink_row = std::ranges::find_if(key.rows, [&](const BoundaryRow& other) {
+        return other.writer == Writer::kFlink && HasRecord({other.session}, time) &&
+               HasOwnRecords(other, *entry.own_session);
+      });
+      if (flink_row != key.rows.end()) flink_row_indexes[&entry] = flink_row - key.rows.begin();
+    }
+    // An edit of the query, or a record that has arrived since, can change the values.
+    for (const bool compares_values : {true, false}) {
+      const std::optional<Publication> publication = AttributePublishedRow(
+          candidates, flink_row_indexes,
+          [&](const auto& selected) { return GivesRow(selected, row, compares_values, encoder); });
+      if (!publication) continue;
+      published_records.insert(publication->records.begin(), publication->records.end());
+      std::ranges::remove_copy(key.own_sessions, std::back_inserter(row.independent_sessions),
+                               publication->own_session);
+      row.is_own_session = row.session == publication->own_session;
+      row.flink_row_indexes = publication->flink_row_indexes;
+      break;
     }
   }
 }
 
-// Flink records no schedule, so only the row's bounds and values can show whether it has records of `own`.
-SessionHandover::Overlap SessionHandover::ClassifyOverlap(const FlinkRow& row, const TimeRange& own,
-                                                          const std::vector<SessionRecord>& records,
-                                                          SinkEncoder& encoder) {
-  bool has_own_record = false;
-  bool follows_from_own = false;
-  RowMatch other_match = RowMatch::kNone;
-  // Flink's watermark can lag, so it may have kept the records that the job drops as late.
-  for (const bool includes_late_records : {true, false}) {
-    const TracedRow* first_own_record = nullptr;
-    std::vector<const TracedRow*> all_records;
-    std::vector<const TracedRow*> enclosed_records;  // Without those of the own sessions that the row overlaps in part.
-    std::vector<const TracedRow*> other_records;
-    for (const auto& [record, session] : records) {
-      if (!HasRecord({row.session}, record.local_time)) continue;
-      if (!session && !includes_late_records) {
-        // Flink drops a record at the row's last time only after it has fired the row.
-        if (record.local_time + GetWindowSpec().size >= row.session.end) break;
-        continue;
-      }
-      all_records.push_back(&record);
-      if (session == own && first_own_record == nullptr) first_own_record = &record;
-      if (session && !EnclosesSession(row.session, *session)) continue;
-      enclosed_records.push_back(&record);
-      if (session == own) continue;
-      // Records that arrive after `own` has fired cannot form a session that ends by then.
-      if (row.session.end <= own.end && record.context.watermark >= GetWindowSpec().GetFireTime(own.end)) continue;
-      other_records.push_back(&record);
-    }
-    other_match = std::max(other_match, MatchFlinkRow(row, other_records, /*min_record_count=*/1, encoder));
-    if (other_match == RowMatch::kNone) return Overlap::kShared;
-    const auto matches_with_own_record = [&](const std::vector<const TracedRow*>& candidates) {
-      const auto own_record = std::ranges::find(candidates, first_own_record);
-      return own_record != candidates.end() &&
-             MatchFlinkRow(row, candidates, own_record - candidates.begin() + 1, encoder) == RowMatch::kValues;
-    };
-    has_own_record = first_own_record != nullptr;
-    follows_from_own =
-        follows_from_own || matches_with_own_record(all_records) || matches_with_own_record(enclosed_records);
-  }
-  const bool follows_from_others = other_match == RowMatch::kValues || !has_own_record;
-  if (follows_from_others == follows_from_own) return Overlap::kUndetermined;
-  return follows_from_others ? Overlap::kIndependent : Overlap::kShared;
-}
-
-// Flink may have fired the session before any of the last records, so it also tries `records` without those.
-SessionHandover::RowMatch SessionHandover::MatchFlinkRow(const FlinkRow& row,
-                                                         const std::vector<const TracedRow*>& records,
-                                                         int64_t min_record_count, SinkEncoder& encoder) {
+bool SessionHandover::GivesRow(const std::vector<const TracedRow*>& records, const BoundaryRow& row,
+                               bool compares_values, SinkEncoder& encoder) {
+  OperatorTree tree(layout_.root, IsQueryInput);
+  RowListCollector output;
+  for (const TracedRow* record : records) tree.ProcessRow(record->input_index, record->values, output);
+  AdvanceWatermark(tree, kMaxWatermark, output);
   const TimeRange written = *FindRowWindow(*sink_layout_.lineage.window, row.values);
-  const int64_t fire_time = GetWindowSpec().GetFireTime(written.end);
-  int64_t min_prefix_size = std::ssize(records);
-  while (min_prefix_size > min_record_count && records[min_prefix_size - 1]->context.watermark >= fire_time) {
-    --min_prefix_size;
-  }
-  RowMatch match = RowMatch::kNone;
-  OperatorTree prefix_tree(layout_.root, IsQueryInput);
-  int64_t prefix_size = 0;
-  for (const TracedRow* record : records) {
-    RowListCollector output;
-    prefix_tree.ProcessRow(record->input_index, record->values, output);
-    if (++prefix_size < min_prefix_size) continue;
-    // Firing clears the state, which the next prefix needs.
-    OperatorTree fired_tree(layout_.root, IsQueryInput);
-    prefix_tree.ExportState([&](const Value& entry) { fired_tree.ImportState(entry); });
-    AdvanceWatermark(fired_tree, kMaxWatermark, output);
-    for (const Row& computed : output.rows) {
-      if (!IsWrittenAs(*FindRowWindow(*layout_.lineage.window, computed), written)) continue;
-      if (AreRowsEquivalent(WriteAndReadRow(encoder, computed), row.values)) return RowMatch::kValues;
-      match = RowMatch::kBounds;
-    }
-  }
-  return match;
+  return std::ranges::any_of(output.rows, [&](const Row& computed) {
+    return IsWrittenAs(*FindRowWindow(*layout_.lineage.window, computed), written) &&
+           (!compares_values || AreRowsEqualUpToRounding(*sink_layout_.root, WriteAndReadRow(encoder, computed),
+                                                         row.values, records.size()));
+  });
 }
 
 bool SessionHandover::ReportUndeterminedRow(const KeyState& key, const Row& row, HandoverResult& result) const {
   const TimeRange session = *FindRowWindow(*layout_.lineage.window, row);
   const auto overlap = std::ranges::find(key.undetermined_overlaps, session, &std::pair<TimeRange, std::string>::first);
-  if (overlap == key.undetermined_overlaps.end() ||
-      std::ranges::count(key.flink_rows, session, &FlinkRow::session) != 0) {
-    return false;
-  }
+  if (overlap == key.undetermined_overlaps.end()) return false;
   result.undetermined_rows.emplace_back(row, overlap->second).first.resize(sink_layout_.root->schema.size());
   return true;
 }
 
-bool SessionHandover::HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const {
-  const bool is_remainder = std::ranges::count(key.own_sessions, own) == 0;
-  return SharesRecords({committed}, own) && std::ranges::none_of(key.independent_sessions, [&](const auto& pair) {
-           return pair.first == committed && (is_remainder ? EnclosesSession(pair.second, own) : pair.second == own);
-         });
+bool SessionHandover::HasOwnRecords(const BoundaryRow& row, const TimeRange& own) const {
+  return SharesRecords({row.session}, own) && std::ranges::count(row.independent_sessions, own) == 0;
 }
 
 void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
@@ -716,12 +706,10 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
   const WindowEndBounds& bounds = plan_.window_end_bounds;
   if (IsEmittedByJob(session)) {
     bool is_repeated = false;
-    for (size_t index = 0; index < key.foreign_sessions.size(); ++index) {
-      const TimeRange& other = key.foreign_sessions[index];
-      const int64_t written_end = other.end - (sink_layout_.lineage.window->end_unit_ms - 1);
-      if (IsWithinBounds({other.start, written_end}) || !HasOwnRecords(key, other, session)) continue;
+    for (BoundaryRow& other : key.rows) {
+      if (other.writer != Writer::kFlink || !HasOwnRecords(other, session)) continue;
       is_repeated = true;
-      key.superseded_payloads.insert(key.foreign_payloads[index]);
+      other.is_superseded = true;
     }
     ReportUndeterminedRow(key, row, result);
     if (is_repeated) result.repeated_rows.push_back(std::move(row));
@@ -734,9 +722,13 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
   if (!IsComplete(spanning_session, session.end <= bounds.until ? bounds.after : bounds.until)) return;
   if (IsOmitted(session) && job_watermark_ < GetWindowSpec().GetFireTime(session.end)) return;
   if (ReportUndeterminedRow(key, row, result)) return;
-  if (std::ranges::count(key.committed_sessions, session) != 0) return;
-  if (std::ranges::any_of(key.foreign_sessions,
-                          [&](const TimeRange& other) { return HasOwnRecords(key, other, session); })) {
+  bool is_partial = false;
+  for (const BoundaryRow& other : key.rows) {
+    if (other.is_superseded) continue;
+    if (other.is_own_session && other.session == session) return;
+    is_partial |= !other.is_own_session && HasOwnRecords(other, session);
+  }
+  if (is_partial) {
     key.partial_sessions.push_back(session);
   } else {
     result.missing_rows.push_back(std::move(row));
@@ -745,33 +737,18 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
 
 // A command with a wrong location of Flink's rows, or with too late a `flink_end`, publishes records of Flink.
 void SessionHandover::FindRepeatedPublications(KeyState& key, HandoverResult& result) const {
-  for (const auto& [session, payload, is_whole] : key.published_sessions) {
+  for (const BoundaryRow& row : key.rows) {
+    if (row.writer != Writer::kReconcile) continue;
     bool is_repeated = false;
-    for (const auto& [flink_session, flink_payload, flink_values, is_own_row] : key.flink_rows) {
-      const bool is_enclosed = session.start < flink_session.start && flink_session.end < session.end;
-      if (!HasOwnRecords(key, flink_session, session) || (is_enclosed && !is_whole)) continue;
-      if (is_whole && is_own_row && session != flink_session) continue;
-      is_repeated = true;
-      key.superseded_payloads.insert(flink_payload);
+    for (size_t index = 0; index < key.rows.size(); ++index) {
+      BoundaryRow& other = key.rows[index];
+      const bool shares_records = row.flink_row_indexes
+                                      ? std::ranges::count(*row.flink_row_indexes, index) != 0
+                                      : other.writer == Writer::kFlink && HasOwnRecords(other, row.session);
+      other.is_superseded |= shares_records;
+      is_repeated |= shares_records;
     }
-    if (is_repeated) result.repeated_published_payloads.push_back(payload);
-  }
-}
-
-// Consumers discard these rows, so they do not count as committed. A published row can have the same payload, and
-// stays.
-void SessionHandover::RemoveSupersededRows(KeyState& key) {
-  for (const FlinkRow& row : key.flink_rows) {
-    if (!key.superseded_payloads.contains(row.payload)) continue;
-    if (const auto foreign = std::ranges::find(key.foreign_payloads, row.payload);
-        foreign != key.foreign_payloads.end()) {
-      key.foreign_sessions.erase(key.foreign_sessions.begin() + (foreign - key.foreign_payloads.begin()));
-      key.foreign_payloads.erase(foreign);
-      continue;
-    }
-    const auto committed = std::ranges::find(key.committed_sessions, row.session);
-    LOCKSTEP_CHECK(committed != key.committed_sessions.end(), "Flink's row {} has no committed session", row.payload);
-    key.committed_sessions.erase(committed);
+    if (is_repeated) result.repeated_published_payloads.push_back(row.payload);
   }
 }
 

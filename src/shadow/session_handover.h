@@ -9,6 +9,7 @@
 #include "reference/stateful_operator.h"
 #include "shadow/input_tracer.h"
 #include "shadow/maximal_sessions.h"
+#include "shadow/row_attribution.h"
 #include "shadow/session_layout.h"
 
 namespace lockstep {
@@ -43,7 +44,7 @@ class SessionHandover {
 
   // Call it once. `scan_committed` gives the rows of both engines. The job has committed its windows that fire at or
   // before `job_watermark`, and Flink those that end at or before the local time `flink_end`. Blocks: it reads the
-  // input up to five times. Throws JobError if the input may lack records of a session at a boundary, and
+  // input several times. Throws JobError if the input may lack records of a session at a boundary, and
   // PlanError if the query is younger than a boundary or a row's key is ambiguous or unknown. Unless
   // `trusts_session_columns`, that includes the rows at a boundary that an edited query does not reproduce.
   HandoverResult Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
@@ -51,6 +52,9 @@ class SessionHandover {
 
   // `scan_committed` calls it before the rows that only the log has, which do not show where Flink's output starts.
   void EndVisibleRows() { has_read_visible_rows_ = true; }
+
+  // Whether a row of Flink that is no longer in its output could have records of `result.missing_rows`.
+  bool CanFlinkHaveMissingRecords(const HandoverResult& result) const { return !FindMinFlinkEnds(result).empty(); }
 
   // Returns why Flink's output may have lost rows with the records of `result.missing_rows`, or an empty string.
   // `flink_sink` is nullptr for a directory. Call it after Reconcile. Blocks.
@@ -69,55 +73,46 @@ class SessionHandover {
     bool has_matching_record = false;
   };
 
-  struct PublishedSession {
-    TimeRange session;
-    std::string payload;
-    bool is_whole = false;  // Otherwise it may lack the records of a row of Flink that it encloses.
-  };
+  enum class Writer { kJob, kFlink, kReconcile };
 
-  struct FlinkRow {
+  // A committed row within a spanning session.
+  struct BoundaryRow {
+    Writer writer = Writer::kJob;
     TimeRange session;
     std::string payload;
     Row values;
-    bool is_own_row = false;  // Lockstep computes the same row.
+    bool is_own_row = false;                      // Lockstep computes the same row.
+    bool is_own_session = false;                  // It has the bounds and the records of an own session.
+    bool is_superseded = false;                   // Consumers must discard it, so it does not count as committed.
+    std::vector<TimeRange> independent_sessions;  // The own ones that it overlaps without a known common record.
+    // For kReconcile, if its records are known: the indexes in KeyState::rows of Flink's rows that have some too.
+    std::optional<std::vector<size_t>> flink_row_indexes;
   };
-
-  struct SessionRecord {
-    TracedRow record;
-    std::optional<TimeRange> own_session;  // Nothing if the job drops the record as late.
-  };
-
-  enum class RowMatch { kNone, kBounds, kValues };  // In ascending order of strength.
-  enum class Overlap { kShared, kIndependent, kUndetermined };
 
   struct KeyState {
     std::vector<TimeRange> spanning_sessions;
     std::vector<TimeRange> own_sessions;  // Lockstep's, within the spanning ones.
     std::vector<Row> unmatched_rows;      // Their rows as the sink's reader decodes them, until FindRowKey finds one.
-    std::vector<TimeRange> committed_sessions;  // Those with the bounds of an own session.
-    std::vector<TimeRange> foreign_sessions;    // The other committed ones.
-    std::vector<std::string> foreign_payloads;  // One for each of those.
-    std::vector<TimeRange> partial_sessions;    // Own, uncommitted sessions that share records with a foreign one.
-    std::vector<PublishedSession> published_sessions;  // The committed rows that earlier commands have published.
-    std::vector<FlinkRow> flink_rows;                  // The others that the job does not emit.
-    // A session of Flink and an own one that overlap but are not known to share a record.
-    std::vector<std::pair<TimeRange, TimeRange>> independent_sessions;
-    // Those of them that may share one: the own session, and the payload of Flink's row.
+    std::vector<BoundaryRow> rows;
+    std::vector<TimeRange> partial_sessions;  // Own, uncommitted sessions of which some row has records.
+    // An own session, and the payload of a row of Flink that may or may not have records of it.
     std::vector<std::pair<TimeRange, std::string>> undetermined_overlaps;
-    std::set<std::string> superseded_payloads;  // This key's part of HandoverResult::superseded_payloads.
   };
 
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
   std::vector<Row> ComputeRows(const std::function<bool(const KeyState&, const TracedRow&)>& includes_record) const;
   std::vector<Row> RunQuery(const std::function<bool(const TracedRow&)>& includes_record) const;
   std::vector<Row> ComputeRemainderRows() const;
-  // Whether a committed row with other bounds than the session `own` has its record at `local_time`.
+  // Whether a committed row has the record at `local_time` of the session `own`.
   bool IsRecordCommitted(const KeyState& key, int64_t local_time, const TimeRange& own) const;
-  bool IsRemainderPublished(const KeyState& key, const TimeRange& remainder) const;
+  // Returns by bound the least end of a row in which Flink could have committed a missing record.
+  std::map<int64_t, int64_t> FindMinFlinkEnds(const HandoverResult& result) const;
   std::optional<TimeRange> FindExpiredSession(int64_t bound, int64_t min_end) const;
   Row DecodeCommittedRow(std::string_view payload);
   Row WriteAndReadRow(SinkEncoder& encoder, Row row);
   void FindSpanningSessions(HandoverResult& result);
+  // Throws JobError if the job's own start omits records from `min_local_time` on.
+  void CheckJobStart(const RecentInput& input, int64_t min_local_time) const;
   // Returns a local time.
   int64_t FindMaxOmittedTime(const RecentInput& input) const;
   // Returns false if the boundary must be checked.
@@ -140,19 +135,18 @@ class SessionHandover {
   // Returns the own session of `record`, or nothing if it is late. `canonical_tree` has the key's earlier records.
   std::optional<TimeRange> ReplayRecord(OperatorTree& canonical_tree, const KeyState& key,
                                         const TracedRow& record) const;
-  void FindIndependentSessions();
-  Overlap ClassifyOverlap(const FlinkRow& row, const TimeRange& own, const std::vector<SessionRecord>& records,
-                          SinkEncoder& encoder);
-  // `records` are in the order of their arrival. Only prefixes of at least `min_record_count` records can match.
-  RowMatch MatchFlinkRow(const FlinkRow& row, const std::vector<const TracedRow*>& records, int64_t min_record_count,
-                         SinkEncoder& encoder);
+  void AttributeRows();
+  bool IsAmbiguous(const KeyState& key, const BoundaryRow& row) const;
+  void AttributeFlinkRow(const std::vector<SessionRecord>& records, SinkEncoder& encoder, BoundaryRow& row,
+                         KeyState& key);
+  void AttributePublishedRows(const std::vector<SessionRecord>& records, SinkEncoder& encoder, KeyState& key);
+  bool GivesRow(const std::vector<const TracedRow*>& records, const BoundaryRow& row, bool compares_values,
+                SinkEncoder& encoder);
   // Returns whether it has added the own row `row` to `result.undetermined_rows`.
   bool ReportUndeterminedRow(const KeyState& key, const Row& row, HandoverResult& result) const;
-  // Whether the committed row with the bounds `committed` has records of the session `own`.
-  bool HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const;
+  bool HasOwnRecords(const BoundaryRow& row, const TimeRange& own) const;
   void ClassifyRow(Row row, HandoverResult& result);
   void FindRepeatedPublications(KeyState& key, HandoverResult& result) const;
-  static void RemoveSupersededRows(KeyState& key);
   bool IsComplete(const TimeRange& spanning_session, int64_t bound) const;
   bool IsWithinBounds(const TimeRange& session) const;
   bool SharesRecords(const std::vector<TimeRange>& sessions, const TimeRange& session) const;

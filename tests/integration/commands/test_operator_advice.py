@@ -33,7 +33,15 @@ def test_discarding_a_printed_row_of_flink_loses_no_record(flink_rows, kafka, dr
     other_row = '"2024-01-01 00:09:22","2024-01-01 00:09:52",b,1'
     (tmp_path / "flink/sessions/part-0").write_text("".join(f"{row}\n" for row in [*flink_rows, other_row]))
     run_job(tmp_path)
-    arguments = ["reconcile", "job.sql", "flink", "--flink-until", "2024-01-01 00:10:00", "--publish"]
+    arguments = [
+        "reconcile",
+        "job.sql",
+        "flink",
+        "--flink-until",
+        "2024-01-01 00:10:00",
+        "--publish",
+        "--trust-flink-files",
+    ]
     report = run_lockstep(tmp_path, *arguments, expected_status=DIFFERENT_STATUS).stdout
     rows = [row for row in flink_rows if f"discard Flink's row {row}" not in report]
     rows += [row for path in tmp_path.glob("sessions/part-*") for row in path.read_text().splitlines()]

@@ -20,7 +20,6 @@ from cutover_verdicts import FIRED_SESSION
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, verify_job, write_event_job, write_partitions
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from refusable_jobs import run_for_status
 from replay_jobs import produce_events, run_until_watermark
@@ -126,7 +125,7 @@ def test_a_published_row_in_a_shared_topic_is_not_repeated(kafka, driver, tmp_pa
     assert reconcile(tmp_path, 60, "--publish", flink="flink.sql")[0] == []
 
 
-@pytest.mark.parametrize("has_published_row", [False, pytest.param(True, marks=mark_known_bug(315))])
+@pytest.mark.parametrize("has_published_row", [False, True])
 def test_a_published_row_in_a_dump_of_a_shared_topic_is_not_repeated(kafka, driver, tmp_path, has_published_row):
     topic = create_topic(driver)
     write_partitions(tmp_path / "input", [[format_event(28, 1)]])
@@ -138,7 +137,12 @@ def test_a_published_row_in_a_dump_of_a_shared_topic_is_not_repeated(kafka, driv
     (message,) = driver.consume(topic)
     if has_published_row:
         (tmp_path / "flink/results/part-0000").write_text(message.value + "\n")
-    assert reconcile(tmp_path, 60, "--publish")[0] == []
+        rows, verdict = reconcile(tmp_path, 60, "--publish", expected_status=DIFFERENT_STATUS)
+        assert (rows, verdict.split(":")[0]) == ([], "undetermined")
+        rows, _ = reconcile(tmp_path, 60, "--dumped-topic", "separate", expected_status=DIFFERENT_STATUS)
+        assert rows == [("repeated", make_row(28, 32, 1, 1))]
+    options = ["--dumped-topic", "shared"] * has_published_row
+    assert reconcile(tmp_path, 60, "--publish", *options)[0] == []
 
 
 @pytest.mark.parametrize("value_fields", ["ALL", "EXCEPT_KEY"])
@@ -175,7 +179,16 @@ def test_a_discarded_location_is_not_ignored(tmp_path, location):
     run_file_job(tmp_path, [(28, 1)], [make_row(28, 32, 1, 1)], until=30)
     reconcile(tmp_path, 60, "--publish")
     (tmp_path / "flink/results/part-0000").unlink()
-    command = ["reconcile", "job.sql", "flink", "--flink-until", format_time(60), "--publish", "--discard-flink-output"]
+    command = [
+        "reconcile",
+        "job.sql",
+        "flink",
+        "--flink-until",
+        format_time(60),
+        "--publish",
+        "--trust-flink-files",
+        "--discard-flink-output",
+    ]
     assert (run_for_status(tmp_path, *command, "flink/unknown"), list_event_counts(tmp_path)) == (REFUSED_STATUS, [])
     assert (run_for_status(tmp_path, *command, location.format(tmp_path)), list_event_counts(tmp_path)) == (0, [1])
 

@@ -12,7 +12,7 @@ PENDING_STATUS = 1
 
 
 def publish_sessions(directory, flink_minute, expected_status=0):
-    options = ["--flink-until", f"2024-01-01 00:{flink_minute}:00", "--publish"]
+    options = ["--flink-until", f"2024-01-01 00:{flink_minute}:00", "--publish", "--trust-flink-files"]
     run_lockstep(directory, "reconcile", "job.sql", "flink", *options, expected_status=expected_status)
 
 

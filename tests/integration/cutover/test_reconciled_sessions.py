@@ -16,8 +16,7 @@ from cutover_jobs import (
     run_file_job,
 )
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, ObservedJob, format_event, verify_job, write_partitions
-from kafka_jobs import FILE_SINK, run_job, write_job
-from known_bugs import mark_known_bug
+from kafka_jobs import FILE_SINK, read_file_rows, run_job, write_job
 from lockstep_command import REFUSED_STATUS, run_lockstep
 from reconcile_jobs import read_event_counts, run_until_input, write_session_job
 from session_cutovers import list_event_counts, resume_edited_job, run_reconcile
@@ -169,9 +168,35 @@ def test_a_published_remainder_around_a_row_of_flink_is_not_repeated(tmp_path):
     assert reconcile(tmp_path, 60, "--publish")[0] == []
 
 
-@mark_known_bug(126)
-def test_records_of_a_session_that_only_flink_split_are_counted_once(tmp_path):
+def test_a_session_that_only_flink_split_is_never_called_reconciled(tmp_path):
+    """Each record counts once as soon as consumers discard the row that the command names."""
     events, flink_row = sorted(make_split_session(30)), make_row(20, 26, 1, 2)
     run_file_job(tmp_path, events, [flink_row], after=30)
-    run_reconcile(tmp_path, 30)
-    assert flink_row["event_count"] + sum(list_event_counts(tmp_path)) == len(events)
+    arguments = ["reconcile", "job.sql", "flink", "--flink-until", format_time(30), "--publish"]
+    for _ in range(2):
+        output = run_lockstep(tmp_path, *arguments, expected_status=DIFFERENT_STATUS).stdout
+        assert "discard Flink's row " + json.dumps(flink_row, separators=(",", ":")) in output
+        assert "no command can retract" in output
+        assert sum(list_event_counts(tmp_path)) == len(events)
+        (tmp_path / "flink/results/part-0000").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("flink", ["flink", "job.sql"])
+def test_the_absence_of_a_file_decides_nothing(flink, tmp_path):
+    run_file_job(tmp_path, make_split_session(30), [], after=30)
+    row = make_row(20, 26, 1, 2)
+    for options in ([], ["--publish"]):
+        rows, verdict = reconcile(
+            tmp_path, 30, *options, flink=flink, expected_status=DIFFERENT_STATUS, trusts_files=False
+        )
+        assert (rows, verdict.split(":")[0]) == ([("undetermined", row)], "undetermined")
+        assert row not in read_file_rows(tmp_path)
+    assert reconcile(tmp_path, 30, "--publish", flink=flink)[0] == [("published", row)]
+    assert reconcile(tmp_path, 30, "--publish", flink=flink, trusts_files=False)[0] == []
+
+
+def test_a_published_row_in_a_copy_of_the_sink_is_not_repeated(tmp_path):
+    run_file_job(tmp_path, [(28, 1)], [], until=30)
+    reconcile(tmp_path, 60, "--publish", flink="output")
+    shutil.copytree(tmp_path / "output", tmp_path / "copy")
+    assert reconcile(tmp_path, 60, flink="copy")[0] == []

@@ -2,7 +2,6 @@
 
 import pytest
 from cutover_jobs import DIFFERENT_STATUS, make_row, reconcile, run_file_job
-from known_bugs import mark_known_bug
 
 
 @pytest.mark.parametrize("seconds", [(23, 27, 29), (27, 29, 23)])
@@ -27,7 +26,6 @@ def test_a_remainder_with_the_bounds_of_an_emitted_session_is_published_once(tmp
     assert reconcile(tmp_path, 60, "--publish")[0] == []
 
 
-@mark_known_bug(396)
 def test_a_row_of_flink_with_the_bounds_of_one_session_and_the_records_of_two_is_reported(tmp_path):
     """Key 2 fires the job's session of second 25. Flink's watermark lags, so its row has all three records of key 1."""
     flink_rows = [make_row(24, 31, 1, 3), make_row(30, 34, 2, 1)]

@@ -22,7 +22,6 @@ from csv_skip_jobs import add_content_hashes
 from event_jobs import FILE_SOURCE, format_event, write_partitions
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from reconcile_jobs import read_event_counts, run_until_input, write_session_job
@@ -50,7 +49,7 @@ def test_an_upsert_key_of_two_sessions_ends_with_the_later_one(other_key_count, 
     assert [totals for totals in consume_totals(driver, topics[1]) if len(totals) > 1] == [[1, 3]] * 10
 
 
-@pytest.mark.parametrize("has_expired", [False, pytest.param(True, marks=mark_known_bug(291))])
+@pytest.mark.parametrize("has_expired", [False, True])
 def test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check(has_expired, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
     topic.produce_seconds([590, 605, 1200])

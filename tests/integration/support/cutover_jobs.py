@@ -52,9 +52,10 @@ def run_file_job(directory, events, flink_rows, query=SESSIONS, **bounds):
     run_lockstep(directory, "run", "job.sql", "--parallelism", 1)
 
 
-def reconcile(directory, flink_until, *options, flink="flink", expected_status=0):
+def reconcile(directory, flink_until, *options, flink="flink", expected_status=0, trusts_files=True):
     """Returns the printed rows with their labels, and the last line."""
     arguments = ["reconcile", "job.sql", flink, "--flink-until", format_time(flink_until), *options]
+    arguments += ["--trust-flink-files"] * trusts_files
     output = run_lockstep(directory, *arguments, expected_status=expected_status).stdout
     rows = [(label, json.loads(row)) for label, row in re.findall(r"^(\w+) \w+ (\{.*)", output, re.MULTILINE)]
     return rows, output.splitlines()[-1]

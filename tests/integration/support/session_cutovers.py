@@ -9,7 +9,14 @@ from refusable_jobs import run_for_status
 def run_reconcile(directory, flink_until):
     """Publishes, and returns the exit status."""
     return run_for_status(
-        directory, "reconcile", "job.sql", "flink", "--flink-until", format_time(flink_until), "--publish"
+        directory,
+        "reconcile",
+        "job.sql",
+        "flink",
+        "--flink-until",
+        format_time(flink_until),
+        "--publish",
+        "--trust-flink-files",
     )
 
 

@@ -112,7 +112,8 @@ def test_a_backfill_that_has_missed_removed_records_fails_at_its_end(kafka, driv
     topic.produce_seconds([40])
     with RunningJob(backfill, option, path) as job:
         job.wait_until(lambda: has_marker(backfill, 40), "the completeness marker")
-        assert "may have missed records" in job.stop(expected_status=FAILED_STATUS)
+        job.process.terminate()
+        assert "may have missed records" in job.wait_for_exit(FAILED_STATUS)
 
 
 def test_a_backfill_after_retention_must_select_complete_windows(kafka, driver, tmp_path):

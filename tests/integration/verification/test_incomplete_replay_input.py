@@ -30,7 +30,16 @@ def run_session_job(directory, source):
 
 
 def check_reconciled_session(directory):
-    status = run_command(directory, "reconcile", "job.sql", "flink", "--flink-until", format_time(120), "--publish")
+    status = run_command(
+        directory,
+        "reconcile",
+        "job.sql",
+        "flink",
+        "--flink-until",
+        format_time(120),
+        "--publish",
+        "--trust-flink-files",
+    )
     assert [row for row in read_file_rows(directory) if row["k"] == 1] == ([SPANNING_ROW] if status == 0 else [])
 
 
@@ -89,7 +98,9 @@ def test_reconcile_does_not_need_a_deleted_topic_whose_records_precede_the_sessi
     driver.delete_topic(old_topic)
     produce_events(driver, topic, [(94, 1), (96, 1), (99, 1), (102, 1), (130, 2)])
     run_session_job(tmp_path, source)
-    run_lockstep(tmp_path, "reconcile", "job.sql", "flink", "--flink-until", format_time(120), "--publish")
+    run_lockstep(
+        tmp_path, "reconcile", "job.sql", "flink", "--flink-until", format_time(120), "--publish", "--trust-flink-files"
+    )
     assert SPANNING_ROW in read_file_rows(tmp_path)
 
 

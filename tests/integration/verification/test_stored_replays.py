@@ -71,7 +71,7 @@ def test_a_rollback_is_reconciled_after_the_records_of_the_cutover_have_expired(
     produce_events(driver, job.topic, EVENTS[4:])
     run_until_watermark(tmp_path, 130)
     driver.delete_records(job.topic, 0, 2)
-    arguments = ["reconcile", "job.sql", "flink", "--flink-until", format_time(120), "--publish"]
+    arguments = ["reconcile", "job.sql", "flink", "--flink-until", format_time(120), "--publish", "--trust-flink-files"]
     assert "only the rollback was checked" in run_lockstep(tmp_path, *arguments).stdout
     assert SPANNING_ROW in read_file_rows(tmp_path)
 
