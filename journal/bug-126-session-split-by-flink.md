@@ -1,6 +1,6 @@
 # Bug 126: a session that only Flink has split is in both engines' output
 
-**Found by** the review of the known issues. It is open.
+**Found by** the review of the known issues. It has no fix, and is [a stated limit](../docs/changing-jobs.md#what-reconcile-cannot-decide).
 
 **Symptom.** Flink's idle timeout ends a session before a cutover, and Flink commits that part. Lockstep keeps the session open, and emits all its
 records after the cutover. In the test, 6 records are counted as 8.
@@ -21,7 +21,7 @@ conditions are disjoint under any schedule ([session-handover.md](session-handov
 **What was removed.** The command named only the job's row, and left it to the user to find Flink's. It now prints each row that consumers must discard,
 and keeps reporting it after Flink's row has expired.
 
-**Tests.** `test_records_of_a_session_that_only_flink_split_are_counted_once` in `test_reconciled_sessions.py` is expected to fail.
+**Tests.** `test_a_session_that_only_flink_split_is_never_called_reconciled` in `test_reconciled_sessions.py` checks the verdict.
 `test_the_row_that_consumers_must_discard_is_printed` covers the output.
 
 ## The attempt to withhold the sessions

@@ -19,7 +19,7 @@ that Flink never committed it. A topic's start offset above 0 shows that rows ha
 
 `--trust-flink-retention` overrides both. The cost is another read of the truncated partitions, and of the input if such a session may exist.
 
-**Still open.** A directory keeps no trace of a deleted file. If Flink has no session between the boundary rows and the boundary or `--flink-until`, a directory without
+**The rest.** A directory keeps no trace of a deleted file. If Flink has no session between the boundary rows and the boundary or `--flink-until`, a directory without
 those rows equals one that never had them. Recording the rows in a command without `--publish` was rejected: that command must write nothing, and rows can expire before it too.
 
 **No rule can decide it.** Take two histories with the same input, store and arguments. In one, Flink never committed the session, and it must be published. In the other, Flink committed it
@@ -29,5 +29,8 @@ That refusal was tried: a directory had to have a row that ends before the missi
 failed, among them the plain cutover and the plain rollback. After a rollback the boundary sessions are Flink's first rows, so the command of release 0.2.0 would need
 `--trust-flink-retention` as a rule, which also turns off the checks that have evidence. It was not kept.
 
-**Tests.** The last two of `tests/integration/cutover/test_reconcile_after_retention.py`; their refused cases fail with 6cdd2df.
-`test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check` in `tests/integration/memory/test_operating_limits.py` shows the open case.
+**The user states it.** A session that is absent from files is now undetermined, and is not published, unless the command has `--trust-flink-files`. That option keeps the checks that have
+evidence. An earlier row in the directory was rejected as proof, since files of parallel writers are not archived in the order of their rows.
+
+**Tests.** The last two of `test_reconcile_after_retention.py`, `test_the_absence_of_a_file_decides_nothing` and
+`test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check`.

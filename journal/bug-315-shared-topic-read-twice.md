@@ -17,5 +17,6 @@ The id of a sink directory was rejected for this, because a copy has it too. `di
 **Test.** `test_a_published_row_in_a_shared_topic_is_not_repeated` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.
 
-**Open.** With a dump of a shared topic, the published row is still called repeated. The dump has the same bytes as a separate output in which Flink has repeated that row, so the command needs Flink's SQL instead.
-`test_a_published_row_in_a_dump_of_a_shared_topic_is_not_repeated` shows it, and is expected to fail.
+**Dumps.** A dump of a shared topic has the same bytes as a separate output in which Flink has repeated the published row. If a dump has such a row, the verdict is undetermined and nothing is published,
+until `--dumped-topic` says which it is. Refusing every dump after a publication was rejected, since one without that row is unambiguous. A copy of a shared directory needs no option:
+its files have the names and sizes of the sink's own. See `test_a_published_row_in_a_dump_of_a_shared_topic_is_not_repeated` and `test_a_published_row_in_a_copy_of_the_sink_is_not_repeated`.

@@ -117,8 +117,12 @@ std::optional<std::string> FindRemovedStoredInput(const RowCountsByPartition& co
 
 void CheckRemovedInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
                        const JobConnectors& connectors, const ReferenceOptions& options, std::string_view remedy) {
-  const RowCountsByPartition counts = ReadRowCounts(store, job.record.job_id(), job.manifest, connectors);
+  RowCountsByPartition counts = ReadRowCounts(store, job.record.job_id(), job.manifest, connectors);
   for (const auto& [index, input] : options.inputs) {
+    // CheckDeletedTopics and RecentInput::later_start_offsets cover these.
+    for (const auto& entry : FindDeletedPositions(job.manifest, *plan.tables[index], *connectors.sources.at(index))) {
+      counts.erase(MakePartitionId(index, entry.first));
+    }
     const std::optional<std::string> cause =
         FindRemovedStoredInput(counts, *plan.tables[index], *connectors.sources.at(index), input, options.thread_count);
     if (cause) throw JobError("{}. {}", *cause, remedy);

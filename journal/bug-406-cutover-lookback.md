@@ -1,0 +1,29 @@
+# Bug 406: a cutover omits the history of joins and deduplications
+
+**How it showed.** The migration guide said to start before the earliest open window. For a window over an interval join, the first invoice then
+had 41 of 60 wins. `verify` passed, since it replays from the same offsets.
+
+**Cause.** Nothing knew how much input a query needs, and nothing checked a start. `verify --from` had a private estimate that added only window sizes.
+
+**Invariant.** A job with `lockstep.window-end.after` gives the windows that it would give from offset 0, for input without late records.
+
+**Fix.** `plan/lookback.h` passes the least required time from the root to each scan. Admission reads the records before the start offsets, refuses
+the job if one is required, and stores the listing that it has checked. `reference`, `verify` and `reconcile` use the same search.
+
+| Option | Verdict |
+|---|---|
+| Subtract one duration from the boundary | Not built. It refuses an hourly window that starts exactly at the boundary, which is right. The time is aligned at each window instead, and a join extends only the side whose time is not used. `explain` shows the duration. |
+| Compare `scan.startup.timestamp-millis` with that time | Not built. A Kafka timestamp is no event time, and the other startup modes have none. |
+| Move the start back without asking | Not built. It overrides an explicit option, and cannot help after retention or with unbounded history. |
+| Read every earlier record | Not built: that is the whole retention of the topic. The search goes back in doubling blocks until a required record would have made a whole block late. It misses an older timestamp outlier. |
+| One horizon for the job | Not built. Duplicate bids are an hour apart, whereas a rate stays valid for months, so it is a table option. |
+
+**Expired records.** They are older than required if the first retained row is older by the watermark delay and is not late. Its Kafka timestamp, or
+16 such rows in sequence, must show that. A quiet partition whose records have all expired gives no evidence, and needs `scan.history.trust-start`.
+`verify` and `reconcile` do not repeat this part: by then retention has removed the evidence that admission had.
+
+**Late records.** The timers of an interval join depend on all earlier rows of a key, and decide what a late row still matches. So the lookback is exact only for punctual
+records, and `verify --from` still replays such a query from its start unless the user declares a horizon.
+
+**Tests.** `tests/reference/lookback_test.cpp` runs 11 queries with and without the older records, at random boundaries and across both clock changes.
+`tests/integration/cutover/test_cutover_lookback.py` covers the commands.
