@@ -16,11 +16,6 @@ bool IsInfinite(int64_t millis) {
   return millis == std::numeric_limits<int64_t>::min() || millis == std::numeric_limits<int64_t>::max();
 }
 
-int64_t AddSaturating(int64_t millis, int64_t offset) {
-  if (int64_t sum = 0; !__builtin_add_overflow(millis, offset, &sum)) return sum;
-  return offset < 0 ? std::numeric_limits<int64_t>::min() : std::numeric_limits<int64_t>::max();
-}
-
 std::optional<int64_t> ParseFixedOffset(const std::string& name) {
   if (name == "UTC" || name == "GMT" || name == "UT" || name == "Z") return 0;
   static const std::regex kSyntax(R"((?:UTC|GMT|UT)?([+-])(\d|\d\d(?=:|\d\d|$))(?:(:?)([0-5]\d)(?:\3([0-5]\d))?)?)");
@@ -93,6 +88,13 @@ int64_t TimeZone::ToInstant(int64_t local_time) const {
   const int64_t local_seconds = FloorDivide(local_time, kMillisPerSecond);
   const int64_t seconds = absl::ToUnixSeconds(zone_.At(absl::CivilSecond() + local_seconds).pre);
   return AddSaturating(local_time, (seconds - local_seconds) * kMillisPerSecond);
+}
+
+int64_t TimeZone::ToLastInstant(int64_t local_time) const {
+  const int64_t instant = ToInstant(local_time);
+  if (fixed_offset_millis_ || IsInfinite(instant)) return instant;
+  const absl::TimeZone::TimeInfo info = zone_.At(absl::CivilSecond() + FloorDivide(local_time, kMillisPerSecond));
+  return AddSaturating(instant, std::max<int64_t>(absl::ToInt64Milliseconds(info.post - info.pre), 0));
 }
 
 int64_t TimeZone::ToTimerInstant(int64_t local_time) const {

@@ -3,10 +3,17 @@
 #include <absl/time/time.h>
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 
 namespace lockstep {
+
+// Returns the least or the greatest int64_t if the sum overflows.
+inline int64_t AddSaturating(int64_t millis, int64_t offset) {
+  if (int64_t sum = 0; !__builtin_add_overflow(millis, offset, &sum)) return sum;
+  return offset < 0 ? std::numeric_limits<int64_t>::min() : std::numeric_limits<int64_t>::max();
+}
 
 // A time zone with the conversion rules of java.time. Cheap to copy and thread-safe.
 // Local times are milliseconds since 1970, counted as if in UTC.
@@ -32,6 +39,9 @@ class TimeZone {
 
   // A repeated local time gives its first occurrence; a skipped one moves forward by the length of the gap.
   int64_t ToInstant(int64_t local_time) const;
+
+  // As ToInstant, but a repeated local time gives its last occurrence.
+  int64_t ToLastInstant(int64_t local_time) const;
 
   // The instant at which Flink fires a window timer for `local_time` (TimeWindowUtil.toEpochMillsForTimer).
   int64_t ToTimerInstant(int64_t local_time) const;

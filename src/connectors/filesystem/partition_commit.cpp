@@ -18,8 +18,7 @@ constexpr std::string_view kOpenTimeName = "time";
 class PartitionTimeExtractor {
  public:
   explicit PartitionTimeExtractor(OptionReader& options)
-      : pattern_(options.FindString("partition.time-extractor.timestamp-pattern")),
-        time_zone_(TimeZone::Load(options.FindString("sink.partition-commit.watermark-time-zone").value_or("UTC"))) {
+      : pattern_(options.FindString("partition.time-extractor.timestamp-pattern")) {
     options.GetChoice("partition.time-extractor.kind", {"default"});
     const std::optional<std::string> formatter = options.FindString("partition.time-extractor.timestamp-formatter");
     const ExpressionPtr text = MakeColumnReference(0, {TypeKind::kString});
@@ -32,17 +31,24 @@ class PartitionTimeExtractor {
     for (auto& [name, value] : columns) name.insert(0, "$");
     const std::string text = pattern_ ? absl::StrReplaceAll(*pattern_, columns) : columns.front().second;
     const Value time = CompileRowEvaluator(parser_)(Row{Value{text}});
-    return time.IsNull() ? std::nullopt : std::optional(time_zone_.ToInstant(time.Get<Timestamp>().millis));
+    return time.IsNull() ? std::nullopt : std::optional(time.Get<Timestamp>().millis);
   }
 
  private:
   std::optional<std::string> pattern_;
-  TimeZone time_zone_;
   ExpressionPtr parser_;
 };
 
 std::string GetOpenTimeKey(const std::string& directory) {
   return fmt::format("{}{}{}", kOpenPartitionPrefix, directory, kOpenTimeName);
+}
+
+// Flink adds the delay to the partition's instant. When the clock is set back, local times within the delay occur after
+// that sum, so the end is the later of both.
+int64_t ComputePartitionEnd(const PartitionCommitPolicy& policy, int64_t local_time) {
+  const int64_t last_instant = policy.time_zone.ToLastInstant(AddSaturating(local_time, policy.delay_ms - 1));
+  return std::max(AddSaturating(policy.time_zone.ToInstant(local_time), policy.delay_ms),
+                  AddSaturating(last_instant, 1));
 }
 
 bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, const PublishedOutput& output,
@@ -51,7 +57,7 @@ bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, con
   if (watermark == kMaxWatermark) return true;
   if (policy.extract_partition_time) {
     const std::optional<int64_t> time = policy.extract_partition_time(directory);
-    return time && watermark > Int128{*time} + policy.delay_ms;
+    return time && watermark > ComputePartitionEnd(policy, *time);
   }
   if (output.watermark_limit != kMaxWatermark) return false;  // Any open partition may lack rows of the gap.
   if (policy.delay_ms == 0) return true;
@@ -66,9 +72,11 @@ bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, con
 
 std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& options) {
   const std::string name_key = "sink.partition-commit.success-file.name";
-  PartitionCommitPolicy policy{.success_file_name = options.FindString(name_key).value_or("_SUCCESS"),
-                               .delay_ms = options.GetDurationMs("sink.partition-commit.delay", 0),
-                               .extract_partition_time = PartitionTimeExtractor(options)};
+  PartitionCommitPolicy policy{
+      .success_file_name = options.FindString(name_key).value_or("_SUCCESS"),
+      .delay_ms = options.GetDurationMs("sink.partition-commit.delay", 0),
+      .time_zone = TimeZone::Load(options.FindString("sink.partition-commit.watermark-time-zone").value_or("UTC")),
+      .extract_partition_time = PartitionTimeExtractor(options)};
   if (policy.success_file_name.find_first_not_of('.') == std::string::npos ||
       policy.success_file_name.find('/') != std::string::npos) {
     options.RefuseOption(name_key, "expected a file name");

@@ -7,6 +7,7 @@
 #include "connectors/sink_committer.h"
 #include "plan/option_reader.h"
 #include "store/object_store.h"
+#include "types/time_zone.h"
 
 // Success files. A publisher marks a partition as open before it writes there. The leader writes the success file of
 // an open partition once that is due, and deletes the marks. Functions that take a store block.
@@ -15,7 +16,8 @@ namespace lockstep {
 struct PartitionCommitPolicy {
   std::string success_file_name;
   int64_t delay_ms = 0;
-  // Returns the instant of a partition's directory, if it has one. Empty for the trigger 'process-time'.
+  TimeZone time_zone;  // Of the partitions' times.
+  // Returns the local time of a partition's directory, if it has one. Empty for the trigger 'process-time'.
   std::function<std::optional<int64_t>(const std::string& directory)> extract_partition_time;
   bool has_explicit_timing = false;  // The table sets the trigger or the delay.
 };
