@@ -27,9 +27,9 @@ nlohmann::json EncodeInitialMarker(const std::string& job_id) {
 
 std::optional<nlohmann::json> EncodeNextMarker(const CompletenessMarker& marker, const PublishedMarker& published) {
   const auto& [previous, origin] = published;
-  const MarkerWatermarks next{
-      std::max(previous.watermark, std::min(marker.output_watermark, FindWatermarkLimit(marker.gaps))),
-      std::max(previous.output_watermark, marker.output_watermark)};
+  const MarkerWatermarks next{std::max(previous.watermark, std::min({marker.output_watermark, marker.trailing_row_limit,
+                                                                     FindWatermarkLimit(marker.gaps)})),
+                              std::max(previous.output_watermark, marker.output_watermark)};
   if (next == previous) return std::nullopt;
   int64_t plan_start_watermark = kMinWatermark;
   if (origin) {

@@ -38,11 +38,12 @@ struct CompletenessMarker {
   CheckpointHistory history;  // These three are as in PublisherOptions.
   MarkerBaseline baseline;
   std::function<void()> confirm_ownership = [] {};
+  int64_t trailing_row_limit = kMaxWatermark;  // Rows with a later event time may still follow. See MarkerBound.
 };
 
 // The fields of a published marker that never decrease.
 struct MarkerWatermarks {
-  int64_t watermark = kMinWatermark;  // It passes only acknowledged gaps.
+  int64_t watermark = kMinWatermark;  // It passes only acknowledged gaps, and no pending trailing row.
   int64_t output_watermark = kMinWatermark;
 
   bool operator==(const MarkerWatermarks& other) const = default;

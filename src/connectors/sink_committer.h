@@ -86,7 +86,7 @@ struct PublishedOutput {
   std::string job_id;
   CheckpointHistory history;
   uint64_t checkpoint_id = 0;
-  int64_t watermark = 0;                    // Of the destination's queries at that checkpoint.
+  int64_t watermark = 0;                    // Only late records give further rows up to this event time.
   int64_t watermark_limit = kMaxWatermark;  // See FindWatermarkLimit.
   int64_t wall_time_ms = 0;
   bool is_last = false;                             // The job is stopping or has finished.

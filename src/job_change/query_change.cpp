@@ -7,6 +7,7 @@
 #include <set>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/marker_limits.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
@@ -310,9 +311,12 @@ class QueryChanges {
     }
     // Unordered positions have no watermark, so such rows may have any event time.
     if (HasEmittedAfterOrderedPositions(query)) removed.set_max_watermark(kMaxWatermark);
+    // The discarded state can have trailing rows.
+    const int64_t gap_start =
+        std::min(removed.complete_watermark(), GetMarkerLimit(*manifest_.pending().rbegin(), query.sink_index()));
     for (const auto& [table_index, sink] : plan_.connectors.sinks) {
       if (!HasDestinationOf(table_index, removed)) continue;
-      if (query.is_stateful()) RecordGap(table_index, removed.complete_watermark(), FindLocalTimeBound(query));
+      if (query.is_stateful()) RecordGap(table_index, gap_start, FindLocalTimeBound(query));
       if (KeepsDestination(query)) continue;
       // The tables that remain in the destination take over the gaps of the one that leaves.
       for (const OutputGap& gap : ListOutputGaps(manifest_.spec(), {query.sink_index()})) {

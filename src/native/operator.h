@@ -8,6 +8,7 @@
 #include "state/state_block.h"
 #include "types/batch.h"
 #include "types/lateness.h"
+#include "types/marker_bound.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -72,6 +73,10 @@ class Operator {
   // Returns the watermark of the outputs, given that of the inputs: it stays below the fire time of every result that
   // has not been emitted. Like HasDueWork it is called for every epoch and must take constant time.
   virtual int64_t GetOutputWatermark(int64_t watermark) const = 0;
+
+  // For an operator with TrailingRows::kEmitted, given the watermark of its inputs. It is called for each checkpoint
+  // and spill, and may scan the state.
+  virtual MarkerBound FindMarkerBound(int64_t /*watermark*/) { return {}; }
 
   // Returns a watermark below which `rows` of an input cause no result and no due work, whatever the state is. An
   // operator that overrides this also promises that it has no due work up to GetOutputWatermark(kMaxWatermark). Its

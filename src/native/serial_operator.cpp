@@ -173,6 +173,8 @@ class SerialOperator final : public Operator {
     return std::min(watermark, computation_->GetOutputWatermark());
   }
 
+  MarkerBound FindMarkerBound(int64_t /*watermark*/) override { return computation_->FindMarkerBound(); }
+
   void Snapshot(StateWriter& writer) override {
     writer.Add(block_ids_.GenerateId(), {EncodeWatermarks()});
     for (size_t index = 0; index < inputs_.size(); ++index) {

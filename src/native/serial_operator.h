@@ -32,6 +32,7 @@ class SerialComputation {
   virtual void FinishSteps(OperatorOutput& output) = 0;
 
   virtual int64_t GetOutputWatermark() const = 0;
+  virtual MarkerBound FindMarkerBound() { return {}; }  // As in Operator.
 
   // Each header starts with `header_prefix`, and Restore receives the rest of it.
   virtual void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) = 0;

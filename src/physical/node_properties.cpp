@@ -111,6 +111,13 @@ bool EmitsLateTimerRows(const LogicalNode& node) {
   return over != nullptr ? over->frame.preceding.has_value() : HasOperation<DeduplicateNode>(node);
 }
 
+bool HasTrailingRows(const LogicalNode& node) {
+  const auto* join = std::get_if<IntervalJoinNode>(&node.operation);
+  if (join != nullptr && join->condition.type != JoinType::kInner) return true;
+  if (IsStateful(node) && (FindWindowSpec(node) != nullptr || FindAttachedWindow(node, 0) != nullptr)) return false;
+  return std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return HasTrailingRows(*input); });
+}
+
 std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index) {
   return std::visit(
       [&](const auto& operation) -> std::vector<int> {

@@ -27,6 +27,9 @@ inline bool IsSerialJoin(const LogicalNode& node) {
 // Whether a timer of the node can emit a row at or behind its watermark. Its rows then carry watermarks.
 bool EmitsLateTimerRows(const LogicalNode& node);
 
+// Whether the node's output can have trailing rows, which MarkerBound defines.
+bool HasTrailingRows(const LogicalNode& node);
+
 // The columns of one input that are the key of a stateful node, as in Firing.
 std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index);
 

@@ -106,6 +106,7 @@ void AddShardedIntervalJoin(const ReplacedNode& node, const OperatorStreams& str
       .inputs = {{{{static_cast<int>(nodes.size()), kJoinMessageOutput}}}, CreateWatermarkInput(streams)},
       .distribution = Distribution::kSingle,
       .state_id = ComputeStateId("resolver " + name.state_id),
+      .trailing_rows = shards.trailing_rows,
       .query_indexes = shards.query_indexes,
       .create_operator =
           [=](const auto& context) { return CreateExpirationResolver(program, CountPartitions(streams, context)); },
@@ -253,6 +254,9 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
   name.layout = GetOperatorLayout(node);
   if (node.mode == ExecutionMode::kReferenceSubtree) name.layout += FormatTreeShape(*node.logical);
   OperatorStep step{.state_id = name.state_id, .query_indexes = {std::move(query_indexes)}, .state_names = {name}};
+  if (HasTrailingRows(*node.logical)) {
+    step.trailing_rows = node.output.origin == RowOrigin::kSerial ? TrailingRows::kEmitted : TrailingRows::kBuffered;
+  }
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
   const auto get_last_index = [&] { return static_cast<int>(nodes.size()) - 1; };

@@ -106,6 +106,7 @@ struct OperatorStep {
   bool is_shareable = false;
   // A filter may share an input column with an equal key or argument, unless another operator has its comparisons too.
   bool has_job_dependent_input = false;
+  TrailingRows trailing_rows = TrailingRows::kNone;
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;

@@ -133,6 +133,7 @@ class JoinStage final : public SerialStage, private OperatorOutput {
   }
 
   int64_t GetOutputWatermark(int64_t /*input_watermark*/) const override { return join_->GetOutputWatermark(); }
+  MarkerBound FindMarkerBound() override { return join_->FindMarkerBound(); }
 
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
     join_->Snapshot(header_prefix, block_ids, writer);
@@ -205,6 +206,11 @@ class ReferenceStage final : public SerialStage, private RowCollector {
 
   int64_t GetOutputWatermark(int64_t /*input_watermark*/) const override { return tree_.GetOutputWatermark(); }
 
+  MarkerBound FindMarkerBound() override {
+    const std::optional<int64_t> time = row_operator_->FindMinUnmatchedTime();
+    return {.limit = std::min(tree_.GetOutputWatermark(), time ? *time - 1 : kMaxWatermark)};
+  }
+
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
     ValueBlockWriter block_writer(header_prefix, {}, block_ids, writer);
     tree_.ExportState([&](const Value& entry) { block_writer.AddEntry({}, entry); });
@@ -229,9 +235,13 @@ class ReferenceStage final : public SerialStage, private RowCollector {
   static constexpr size_t kResidentShareDivisor = 4;
 
   std::unique_ptr<RowOperator> CreateOperator(const LogicalNodePtr& node) {
-    if (!IsStateful(*node) || IsSerialJoin(*node)) return CreateRowOperator(node);
+    if (!IsStateful(*node) || IsSerialJoin(*node)) {
+      std::unique_ptr<RowOperator> row_operator = CreateRowOperator(node);
+      row_operator_ = row_operator.get();
+      return row_operator;
+    }
     auto row_operator = std::make_unique<SpillingRowOperator>(node, pages_);
-    spilling_operator_ = row_operator.get();
+    row_operator_ = spilling_operator_ = row_operator.get();
     return row_operator;
   }
 
@@ -249,7 +259,8 @@ class ReferenceStage final : public SerialStage, private RowCollector {
   void ReportLateRow(Lateness lateness) override { lateness_ = lateness; }
 
   std::shared_ptr<PageAllocator> pages_;
-  SpillingRowOperator* spilling_operator_ = nullptr;  // The operator of `tree_`, unless it cannot spill.
+  RowOperator* row_operator_ = nullptr;               // The operator of `tree_`.
+  SpillingRowOperator* spilling_operator_ = nullptr;  // The same, unless it cannot spill.
   OperatorTree tree_;
   std::vector<DataType> output_types_;
   bool is_stateful_;

@@ -50,6 +50,7 @@ class SerialStage {
   virtual int64_t GetOutputWatermark(int64_t input_watermark) const { return input_watermark; }
 
   // As in SerialComputation.
+  virtual MarkerBound FindMarkerBound() { return {}; }
   virtual void Snapshot(const std::string& /*header_prefix*/, BlockIdSequence& /*block_ids*/, StateWriter& /*writer*/) {
   }
   virtual void Restore(ByteReader& /*header*/, const Batch& /*rows*/) {}

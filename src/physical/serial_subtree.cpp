@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "physical/node_properties.h"
 #include "physical/serial_stage.h"
 
 namespace lockstep {
@@ -45,6 +46,7 @@ class SerialSubtree final : public SerialComputation {
   void FinishSteps(OperatorOutput& output) override { RunSteps(output); }
 
   int64_t GetOutputWatermark() const override { return GetWatermark(nodes_.back()); }
+  MarkerBound FindMarkerBound() override { return FindNodeMarkerBound(nodes_.back()); }
 
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
     for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -75,6 +77,7 @@ class SerialSubtree final : public SerialComputation {
 
  private:
   struct Node {
+    LogicalNodePtr logical;
     std::unique_ptr<SerialStage> stage;  // nullptr for a scan.
     std::vector<size_t> input_indexes;
     size_t scan_index = 0;
@@ -90,7 +93,7 @@ class SerialSubtree final : public SerialComputation {
   };
 
   size_t AddNode(const LogicalNodePtr& logical, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages) {
-    Node node{.scan_index = scans_.size()};
+    Node node{.logical = logical, .scan_index = scans_.size()};
     for (const LogicalNodePtr& input : logical->inputs)
       node.input_indexes.push_back(AddNode(input, has_native_stages, pages));
     if (const auto* scan = std::get_if<ScanNode>(&logical->operation)) {
@@ -108,6 +111,21 @@ class SerialSubtree final : public SerialComputation {
     int64_t watermark = kMaxWatermark;
     for (const size_t index : node.input_indexes) watermark = std::min(watermark, GetWatermark(nodes_[index]));
     return node.stage->GetOutputWatermark(watermark);
+  }
+
+  MarkerBound FindNodeMarkerBound(const Node& node) {
+    MarkerBound bound;
+    if (!HasTrailingRows(*node.logical)) return bound;
+    for (const size_t index : node.input_indexes) bound.Merge(FindNodeMarkerBound(nodes_[index]));
+    if (const auto* join = std::get_if<IntervalJoinNode>(&node.logical->operation)) {
+      // A trailing input row can match a cached row that precedes it by the join's reach.
+      if (bound.limit != kMaxWatermark)
+        bound.limit = AddSaturating(bound.limit, -std::max(-join->lower_bound, join->upper_bound));
+      bound.Merge(node.stage->FindMarkerBound());
+    } else if (IsStateful(*node.logical)) {
+      bound.AddBuffer(GetWatermark(node), GetWatermark(node));
+    }
+    return bound;
   }
 
   size_t FinishStep(OperatorOutput& output) {

@@ -33,6 +33,19 @@ class IntervalJoin final : public StatefulOperator {
     return watermark - std::max(sides_[0].reach, sides_[1].reach);
   }
 
+  std::optional<int64_t> FindMinUnmatchedTime() const override {
+    std::optional<int64_t> min_time;
+    for (const int side : {0, 1}) {
+      if (!matcher_.IsOuterSide(side)) continue;
+      for (const auto& [key, cache] : sides_[side].caches) {
+        for (const auto& [time, cached] : cache) {
+          if (!cached.is_matched) min_time = std::min(min_time.value_or(time), time);
+        }
+      }
+    }
+    return min_time;
+  }
+
   // Two entries are (side, expiration), with an empty key. The others are (side, timer, list of (row, is_matched)).
   void ExportState(const StateConsumer& consume) const override {
     for (const int64_t side : {0, 1}) consume({}, {Row{{side}, {sides_[side].expiration}}});

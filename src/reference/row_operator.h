@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "plan/logical_plan.h"
@@ -49,6 +50,9 @@ class RowOperator {
 
   // The watermark that follows the rows emitted for `watermark`.
   virtual int64_t GetOutputWatermark(int64_t watermark) const { return watermark; }
+
+  // The least event time of a cached row that an outer interval join may still emit with padding.
+  virtual std::optional<int64_t> FindMinUnmatchedTime() const { return std::nullopt; }
 
   // Exports all state except the watermark as (key, value) entries, `key` being as in Firing. Except for the interval
   // join, any subset of keys can be imported on its own, after ProcessWatermark with the exporter's watermark.

@@ -11,6 +11,7 @@
 #include "formats/format.h"
 #include "runtime/outlier_ranges.h"
 #include "state/key_hash.h"
+#include "types/marker_bound.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -131,6 +132,7 @@ struct NodeSnapshot {
   std::vector<WatermarkOverride> overrides;
   // By query index: this node has staged every row of its own that is due at or before this watermark.
   std::vector<int64_t> query_watermarks;
+  std::map<int, MarkerBound> marker_bounds;  // By the table index of each sink that can get trailing rows.
   // By query index, since this node's previous snapshot.
   std::vector<uint64_t> output_row_counts;
   std::vector<uint64_t> late_row_counts;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/marker_limits.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/state_migration.h"
 #include "checkpoint/store_layout.h"
@@ -60,6 +61,8 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
   saved.set_has_shared_log(std::ranges::any_of(part.index.shards(), &proto::Shard::has_shared_log));
   for (const PartitionState& state : snapshot.partitions) *saved.add_progress() = EncodePartitionState(state);
   saved.mutable_query_watermarks()->Add(snapshot.query_watermarks.begin(), snapshot.query_watermarks.end());
+  for (const auto& [sink_index, bound] : snapshot.marker_bounds)
+    *saved.add_marker_bounds() = EncodeMarkerBound(sink_index, bound);
   saved.set_written_bytes(part.written_bytes);
   saved.set_live_state_bytes(part.live_state_bytes);
   saved.set_retained_bytes(part.retained_bytes);

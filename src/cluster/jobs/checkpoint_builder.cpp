@@ -5,6 +5,7 @@
 
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/marker_limits.h"
 #include "checkpoint/scope_history.h"
 #include "checkpoint/sink_destinations.h"
 #include "cluster/publishing/sink_layouts.h"
@@ -49,6 +50,15 @@ int64_t ComputeQueryWatermark(const proto::Manifest& previous, const std::vector
   for (const proto::PartSaved& part : parts) watermark = std::min(watermark, part.query_watermarks().at(query));
   if (previous.pending().empty()) return watermark;
   return std::max(watermark, previous.pending().rbegin()->query_watermarks(query));
+}
+
+std::map<int, MarkerBound> MergeMarkerBounds(const std::vector<proto::PartSaved>& parts) {
+  std::map<int, MarkerBound> bounds;
+  for (const proto::PartSaved& part : parts) {
+    for (const proto::SinkMarkerBound& bound : part.marker_bounds())
+      bounds[bound.sink_index()].Merge({bound.limit(), bound.buffered_until()});
+  }
+  return bounds;
 }
 
 // A partition that enters append order takes its table's watermark, which does not bound the rows that it has read.
@@ -103,6 +113,7 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   for (int query = 0; query < manifest.identity().queries_size(); ++query) {
     pending.add_query_watermarks(ComputeQueryWatermark(previous, parts, query));
   }
+  AddMarkerLimits(previous, MergeMarkerBounds(parts), pending);
   for (const proto::PartSaved& part : parts) {
     LOCKSTEP_CHECK(part.checkpoint_id() == manifest.checkpoint_id() && part.is_final() == manifest.is_final(),
                    "node {} saved checkpoint {} with is_final {}; expected {} and {}", part.part().shard_index(),

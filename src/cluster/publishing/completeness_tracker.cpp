@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/history.h"
+#include "checkpoint/marker_limits.h"
 #include "checkpoint/sink_destinations.h"
 #include "cluster/backoff.h"
 #include "cluster/publishing/marker_baselines.h"
@@ -37,14 +38,18 @@ std::map<int, std::vector<int>> GroupQueriesBySink(const PhysicalPlan& plan) {
   return sink_queries;
 }
 
-int64_t GetDestinationWatermark(const std::map<int, std::vector<int>>& sink_queries,
-                                const proto::PendingCheckpoint& checkpoint, const std::set<int>& table_indexes) {
-  int64_t watermark = kMaxWatermark;
+// The result ignores gaps.
+MarkerWatermarks GetDestinationWatermarks(const std::map<int, std::vector<int>>& sink_queries,
+                                          const proto::PendingCheckpoint& checkpoint,
+                                          const std::set<int>& table_indexes) {
+  int64_t limit = kMaxWatermark;
+  int64_t output_watermark = kMaxWatermark;
   for (const int table_index : table_indexes) {
+    limit = std::min(limit, GetMarkerLimit(checkpoint, table_index));
     for (const int query : sink_queries.at(table_index))
-      watermark = std::min(watermark, checkpoint.query_watermarks(query));
+      output_watermark = std::min(output_watermark, checkpoint.query_watermarks(query));
   }
-  return watermark;
+  return {std::min(limit, output_watermark), output_watermark};
 }
 
 }  // namespace
@@ -53,8 +58,9 @@ int64_t GetDrainedWatermark(const PhysicalPlan& plan, const proto::JobRecord& jo
                             int table_index) {
   std::set<int> table_indexes = ListTablesOfDestination(job, table_index);
   std::erase_if(table_indexes, [&](int index) { return !plan.connectors.sinks.contains(index); });
-  return std::min(GetDestinationWatermark(GroupQueriesBySink(plan), *manifest.pending().rbegin(), table_indexes),
-                  FindWatermarkLimit(ListDestinationGaps(plan, manifest.spec(), table_indexes)));
+  return std::min(
+      GetDestinationWatermarks(GroupQueriesBySink(plan), *manifest.pending().rbegin(), table_indexes).watermark,
+      FindWatermarkLimit(ListDestinationGaps(plan, manifest.spec(), table_indexes)));
 }
 
 CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
@@ -128,7 +134,7 @@ bool CompletenessTracker::IsComplete() const {
 
 int64_t CompletenessTracker::GetCompleteWatermark(int table_index) const {
   const Destination& sink = *std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id);
-  return std::min(sink.watermark, FindWatermarkLimit(sink.gaps));
+  return std::min(sink.watermarks.watermark, FindWatermarkLimit(sink.gaps));
 }
 
 void CompletenessTracker::UpdateMarker(Destination& sink) {
@@ -149,19 +155,23 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   if (checkpoint == pending.rend()) return;
   const std::pair position(checkpoint->checkpoint_id(), is_draining_ && published_id == manifest_->checkpoint_id());
   if (position <= sink.finalized_position) return;
-  const PublishedOutput output{
-      .job_id = job_id_,
-      .history = history_,
-      .checkpoint_id = position.first,
-      .watermark = GetDestinationWatermark(sink_queries_, *checkpoint, sink.shared_table_indexes),
-      .watermark_limit = FindWatermarkLimit(sink.gaps),
-      .wall_time_ms = environment_.GetWallTimeMs(),
-      .is_last = position.second,
-      .confirm_ownership = confirm_ownership_};
-  const CompletenessMarker marker{job_id_,           output.checkpoint_id,
-                                  output.watermark,  sink.gaps,
-                                  history_,          baselines_.at(sink.destination_id),
-                                  confirm_ownership_};
+  const MarkerWatermarks watermarks = GetDestinationWatermarks(sink_queries_, *checkpoint, sink.shared_table_indexes);
+  const PublishedOutput output{.job_id = job_id_,
+                               .history = history_,
+                               .checkpoint_id = position.first,
+                               .watermark = watermarks.watermark,
+                               .watermark_limit = FindWatermarkLimit(sink.gaps),
+                               .wall_time_ms = environment_.GetWallTimeMs(),
+                               .is_last = position.second,
+                               .confirm_ownership = confirm_ownership_};
+  const CompletenessMarker marker{.job_id = job_id_,
+                                  .checkpoint_id = output.checkpoint_id,
+                                  .output_watermark = watermarks.output_watermark,
+                                  .gaps = sink.gaps,
+                                  .history = history_,
+                                  .baseline = baselines_.at(sink.destination_id),
+                                  .confirm_ownership = confirm_ownership_,
+                                  .trailing_row_limit = watermarks.watermark};
 
   sink.is_writing = true;
   const Task finish_write = [this, &sink] {
@@ -174,14 +184,16 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     on_progress_();
   };
   scope_.RunBlocking(
-      [connector = plan_->connectors.sinks.at(sink.destination_id), output, marker, marker_watermark = sink.watermark] {
-        if (!connector->GetCommitter().FinalizeOutput(output) || output.watermark <= marker_watermark)
-          return marker_watermark;
+      [connector = plan_->connectors.sinks.at(sink.destination_id), output, marker, watermarks,
+       previous = sink.watermarks] {
+        const MarkerWatermarks next{std::max(previous.watermark, watermarks.watermark),
+                                    std::max(previous.output_watermark, watermarks.output_watermark)};
+        if (!connector->GetCommitter().FinalizeOutput(output) || next == previous) return previous;
         connector->GetCommitter().PublishCompleteness(marker);
-        return output.watermark;
+        return next;
       },
-      [&sink, position, finish_write](int64_t marker_watermark) {
-        sink.watermark = marker_watermark;
+      [&sink, position, finish_write](const MarkerWatermarks& published) {
+        sink.watermarks = published;
         sink.finalized_position = position;
         sink.failure_count = 0;
         finish_write();

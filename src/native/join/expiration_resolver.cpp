@@ -51,6 +51,21 @@ class ExpirationResolver final : public SerialComputation {
 
   int64_t GetOutputWatermark() const override { return program_.ToOutputWatermark(watermark_); }
 
+  // The shards no longer count the padded rows that they have sent here.
+  MarkerBound FindMarkerBound() override {
+    int64_t limit = GetOutputWatermark();
+    for (const Batch& rows : paddings_) limit = FindTimeBeforeRows(rows, limit);
+    for (const auto& [key, deferred] : deferred_rows_) {
+      for (const ReceivedMessage& padding : deferred.paddings) limit = FindTimeBeforeRows(padding.row, limit);
+    }
+    for (const auto& [watermark, messages] : messages_) {
+      for (const ReceivedMessage& message : messages) {
+        if (message.kind == MessageKind::kDeferredPadding) limit = FindTimeBeforeRows(message.row, limit);
+      }
+    }
+    return {.limit = limit};
+  }
+
   void AddMessages(const Batch& rows) {
     std::vector<uint32_t> padded_rows;
     for (uint32_t row = 0; row < rows.row_count; ++row) {
@@ -121,6 +136,19 @@ class ExpirationResolver final : public SerialComputation {
   static int64_t GetWatermark(const Batch& rows, size_t row) { return rows.columns.end()[-2]->data<int64_t>()[row]; }
   static std::string_view GetMessage(const Batch& rows, size_t row) {
     return rows.columns.back()->data<StringRef>()[row].view();
+  }
+
+  // Returns the greatest time up to `max_time` that precedes every event time in `rows`.
+  int64_t FindTimeBeforeRows(const Batch& rows, int64_t max_time) const {
+    size_t first_column = 0;
+    for (const IntervalJoinSide& side : program_.sides) {
+      const Column& times = *rows.columns[first_column + side.stored_columns[side.time_index]];
+      for (size_t row = 0; row < rows.row_count; ++row) {
+        if (!times.IsNull(row)) max_time = std::min(max_time, times.data<Timestamp>()[row].millis - 1);
+      }
+      first_column += side.stored_indexes.size();
+    }
+    return max_time;
   }
 
   void AddEvictions(ExpirationMessage message) {
@@ -316,6 +344,7 @@ class ResolverOperator final : public Operator {
   int64_t GetOutputWatermark(int64_t watermark) const override {
     return serial_operator_->GetOutputWatermark(watermark);
   }
+  MarkerBound FindMarkerBound(int64_t /*watermark*/) override { return resolver_->FindMarkerBound(); }
   void Snapshot(StateWriter& writer) override { serial_operator_->Snapshot(writer); }
   void Restore(const StateBlock& block) override { serial_operator_->Restore(block); }
   OperatorMetrics GetMetrics() const override { return serial_operator_->GetMetrics(); }

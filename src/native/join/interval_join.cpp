@@ -47,6 +47,8 @@ class IntervalJoin final : public SerialComputation {
 
   int64_t GetOutputWatermark() const override { return program_.ToOutputWatermark(core_.watermark()); }
 
+  MarkerBound FindMarkerBound() override { return {.limit = core_.FindMarkerLimit(GetOutputWatermark())}; }
+
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
     std::string header = header_prefix + kExpirationTag;
     ByteWriter(header).Write(core_.watermark());

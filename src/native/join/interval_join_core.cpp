@@ -74,7 +74,7 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
     RowTimeList& list = GetCurrentRows(side, arriving.slot);
     const int64_t timer_time = list.IsEmpty() ? time : std::max(time, list.GetTimerTime());
     list.InsertRow(time, arriving.row, timer_time, list_byte_size_);
-    caches_[side].CacheRow(arriving.row, definition.GetExpiryTime(timer_time));
+    caches_[side].CacheRow(arriving.row, time, definition.GetExpiryTime(timer_time));
     timer_times_[side].AddTime(definition.GetExpiryTime(timer_time));
   }
   return arriving;
@@ -202,6 +202,14 @@ int64_t IntervalJoinCore::GetNextPaddingTime() const {
 
 bool IntervalJoinCore::HasDuePadding(int64_t watermark) const {
   return GetNextPaddingTime() <= std::min(watermark, kMaxWatermark - 1);
+}
+
+int64_t IntervalJoinCore::FindMarkerLimit(int64_t output_watermark) {
+  int64_t limit = output_watermark;
+  for (RowCache& cache : caches_) limit = cache.FindTimeBeforeUnmatchedRows(limit);
+  LOCKSTEP_CHECK(limit >= marker_limit_, "an interval join has an unmatched row at {}, behind its marker limit {}",
+                 limit + 1, marker_limit_);
+  return marker_limit_ = limit;
 }
 
 void IntervalJoinCore::PadEvictedRows(size_t max_pair_count, std::optional<int64_t> result_watermark) {

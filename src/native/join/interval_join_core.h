@@ -102,6 +102,9 @@ class IntervalJoinCore {
   // `result_watermark`, or else the greatest one below their eviction time.
   void PadEvictedRows(size_t max_pair_count, std::optional<int64_t> result_watermark);
 
+  // Returns MarkerBound::limit for the keys of this core. All pairs must be flushed.
+  int64_t FindMarkerLimit(int64_t output_watermark);
+
   size_t listed_pair_count() const { return flushed_pair_count_ + pairs_.watermarks.size(); }
   void FlushPairs();
 
@@ -170,6 +173,7 @@ class IntervalJoinCore {
   ResultConsumer consume_results_;
 
   int64_t watermark_ = kMinWatermark;
+  int64_t marker_limit_ = kMinWatermark;  // The last result of FindMarkerLimit.
   std::array<int64_t, 2> expired_times_ = {};
   std::array<RowCache, 2> caches_;
   std::array<TimeSet, 2> timer_times_;

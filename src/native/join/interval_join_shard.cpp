@@ -94,6 +94,10 @@ class IntervalJoinShard final : public Operator {
         std::min({watermark, GetPendingWatermark(), timer_time - (timer_time != kMaxWatermark)}));
   }
 
+  MarkerBound FindMarkerBound(int64_t watermark) override {
+    return {.limit = core_.FindMarkerLimit(GetOutputWatermark(watermark))};
+  }
+
   void Snapshot(StateWriter& writer) override {
     core_.Snapshot("", block_ids_, writer);
     for (const size_t side : {kLeftSide, kRightSide})

@@ -166,6 +166,33 @@ void RowCache::QueueNextRows() {
   }
 }
 
+int64_t RowCache::FindMinUnmatchedTime(const Block& block) const {
+  int64_t min_time = kMaxWatermark;
+  const auto visit_row = [&](uint32_t offset, int64_t time) {
+    if ((block.marks.GetFlags(offset) & kMatched) == 0) min_time = std::min(min_time, time);
+  };
+  if (block.contents.index) {
+    for (const SpilledRow& row : block.contents.index->LoadRows()) visit_row(row.offset, row.time);
+    return min_time;
+  }
+  const Batch rows = block.contents.rows->GetRows();
+  const auto* times = rows.columns[side_->time_index]->data<Timestamp>();
+  for (uint32_t offset = 0; offset < rows.row_count; ++offset) {
+    if ((*block.contents.eviction_times)[offset] != kMinWatermark) visit_row(offset, times[offset].millis);
+  }
+  return min_time;
+}
+
+int64_t RowCache::FindTimeBeforeUnmatchedRows(int64_t max_time) {
+  for (const uint32_t block_index : block_order_) {
+    Block& block = *blocks_[block_index];
+    if (block.min_unmatched_time > max_time || block.min_unmatched_time == kMaxWatermark) continue;
+    block.min_unmatched_time = FindMinUnmatchedTime(block);
+    if (block.min_unmatched_time != kMaxWatermark) max_time = std::min(max_time, block.min_unmatched_time - 1);
+  }
+  return max_time;
+}
+
 void RowCache::FreeExpiredBlocks(int64_t watermark) {
   const int64_t max_time = std::min(watermark, GetNextDueTime() - 1);
   reader_.DiscardCopies();
@@ -254,7 +281,7 @@ void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCall
     const Batch part = lockstep::TakeRows(rows, source_rows);
     const uint32_t first_row = Append(part.columns, 0, part.row_count, /*shares_strings=*/false);
     for (uint32_t row = first_row; const uint32_t source_row : source_rows) {
-      CacheRow(row, get_integer(0, source_row));
+      CacheRow(row, rows.columns[side_->time_index]->data<Timestamp>()[source_row].millis, get_integer(0, source_row));
       if (const int64_t flags = get_integer(1, source_row); flags != 0) SetFlag(row, flags);
       const std::string_view id = rows.columns.back()->data<StringRef>()[source_row].view();
       if (!id.empty()) SetRowId(row, std::string(id));

@@ -46,12 +46,14 @@ class RowCache {
   // As RowBlock::Append. The rows are not cached yet. They get consecutive numbers, and the first is returned.
   uint32_t Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count, bool shares_strings);
 
-  void CacheRow(uint32_t row, int64_t eviction_time) {
+  void CacheRow(uint32_t row, int64_t time, int64_t eviction_time) {
     Block& block = GetBlock(row);
     (*block.contents.eviction_times)[row % kBlockRowCount] = eviction_time;
     block.max_eviction_time = std::max(block.max_eviction_time, eviction_time);
     ++block.cached_row_count;
-    if (side_->is_outer) ScheduleRow(block, row, eviction_time);
+    if (!side_->is_outer) return;
+    block.min_unmatched_time = std::min(block.min_unmatched_time, time);
+    ScheduleRow(block, row, eviction_time);
   }
 
   int64_t GetEvictionTime(uint32_t row) const;
@@ -107,6 +109,9 @@ class RowCache {
   // Appends up to `max_count` rows of an outer side with the eviction time GetNextDueTime(), possibly none.
   void PopDueRows(size_t max_count, std::vector<uint32_t>& rows);
 
+  // Returns the greatest time up to `max_time` that precedes the event time of every row that may still be padded.
+  int64_t FindTimeBeforeUnmatchedRows(int64_t max_time);
+
   // Invalidates the rows that are not cached at `watermark` and not due.
   void FreeExpiredBlocks(int64_t watermark);
   bool IsStored(uint32_t row) const { return blocks_[row / kBlockRowCount] != nullptr; }  // Until the next Append.
@@ -155,6 +160,7 @@ class RowCache {
     int64_t max_eviction_time = kMinWatermark;
     int64_t queued_until = kMinWatermark;  // Rows up to this eviction time are, or were, in `due_rows_`.
     int64_t min_unqueued_time = kMaxWatermark;
+    int64_t min_unmatched_time = kMaxWatermark;  // A lower bound of the event times of the rows that may be padded.
     uint64_t first_sequence_number = 0;
     uint32_t cached_row_count = 0;
     bool is_changed = true;  // Since the snapshot that has it as `block_id`.
@@ -173,6 +179,7 @@ class RowCache {
 
   void AddBlock();
   void QueueNextRows();
+  int64_t FindMinUnmatchedTime(const Block& block) const;
   void UpdateSizes();
   // The result may be called on any thread, at any time if the block is full.
   std::function<Batch()> PrepareExport(const Block& block, int64_t watermark) const;

@@ -29,6 +29,19 @@ std::span<const DataflowGraph::Consumer> DataflowGraph::GetConsumers(StreamId st
   return outputs[stream.output_index];
 }
 
+std::vector<int> DataflowGraph::ListTrailingRowOperators(int query_index) const {
+  std::vector<int> operator_indexes;
+  for (std::vector<int> pending_indexes = GetQueryProducers(query_index); !pending_indexes.empty();) {
+    const int index = pending_indexes.back();
+    pending_indexes.pop_back();
+    const auto* step = std::get_if<OperatorStep>(&plan_->nodes[index].step);
+    if (step == nullptr || step->trailing_rows == TrailingRows::kNone) continue;
+    operator_indexes.push_back(index);
+    std::ranges::copy(layouts_[index].producer_indexes, std::back_inserter(pending_indexes));
+  }
+  return operator_indexes;
+}
+
 bool DataflowGraph::ReachesExchange(StreamId stream) const {
   return std::ranges::any_of(GetConsumers(stream), [&](const Consumer& consumer) {
     const auto* step = std::get_if<OperatorStep>(&plan_->nodes[consumer.step_index].step);

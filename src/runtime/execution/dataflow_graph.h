@@ -49,6 +49,8 @@ class DataflowGraph {
   int CountExchanges(int exchange_depth) const { return exchange_counts_.at(exchange_depth); }
   const OperatorLayout& GetLayout(int operator_index) const { return layouts_[operator_index]; }
   const std::vector<int>& GetQueryProducers(int query_index) const { return query_producers_[query_index]; }
+  // Returns the indexes of the operators from or through which trailing rows reach the query's sink.
+  std::vector<int> ListTrailingRowOperators(int query_index) const;
   std::span<const Consumer> GetConsumers(StreamId stream) const;
   bool IsConsumed(StreamId stream) const { return !GetConsumers(stream).empty(); }
   bool ReachesExchange(StreamId stream) const;  // Whether its rows go to an operator that is not local.

@@ -31,6 +31,7 @@ struct Epoch {
   size_t source_row_count LOCKSTEP_CONTROL_STATE = 0;
   size_t result_bytes LOCKSTEP_CONTROL_STATE = 0;
   uint8_t report_flags LOCKSTEP_CONTROL_STATE = 0;
+  std::map<int, MarkerBound> marker_bounds LOCKSTEP_CONTROL_STATE;  // By operator index, of the shards in `snapshot`.
   NodeSnapshot snapshot LOCKSTEP_CONTROL_STATE;
 };
 

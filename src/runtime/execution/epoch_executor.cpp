@@ -232,7 +232,12 @@ void EpochExecutor::FinishEpoch(Epoch& epoch) {
     }
     metrics_.queries[query_index].watermark = watermark;
     if (watermark != kMaxWatermark) report_flags_ |= EpochReport::kIsUnfinished;
-    if (epoch.plan.is_checkpoint) epoch.snapshot.query_watermarks.push_back(watermark);
+    if (!epoch.plan.is_checkpoint) continue;
+    epoch.snapshot.query_watermarks.push_back(watermark);
+    const int sink_index = graph_.plan().logical_plan.queries[query_index].sink->table_index;
+    for (const int operator_index : graph_.ListTrailingRowOperators(static_cast<int>(query_index))) {
+      epoch.snapshot.marker_bounds[sink_index].Merge(epoch.marker_bounds[operator_index]);
+    }
   }
   for (const int source_index : graph_.source_indexes()) {
     if (epoch.progress.GetOutputWatermark(source_index) != kMaxWatermark) report_flags_ |= EpochReport::kIsUnfinished;

@@ -134,9 +134,11 @@ RowExchange::RouteFunction OperatorExecutor::PrepareStep(ShardSlot& slot) {
           result_byte_budget](Router& router) mutable -> Task {
     const Duration start_time = context_.scheduler.GetTime();
     auto states = slot.runner.RunStep(epoch.plan, epoch.start_time, std::move(batches), result_byte_budget, router);
-    return [this, &slot, &epoch, states = std::move(states), result_bytes = router.routed_bytes(),
+    const MarkerBound marker_bound = states.empty() ? MarkerBound() : slot.runner.shard().FindMarkerBound();
+    return [this, &slot, &epoch, states = std::move(states), marker_bound, result_bytes = router.routed_bytes(),
             busy_time = context_.scheduler.GetTime() - start_time]() LOCKSTEP_IN_EVENT mutable {
       std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
+      if (step_.trailing_rows != TrailingRows::kNone) epoch.marker_bounds[operator_index_].Merge(marker_bound);
       epoch.result_bytes += result_bytes;
       RecordTask(slot, busy_time);
       RecordMetrics(slot, slot.runner.shard().metrics_before_firing());

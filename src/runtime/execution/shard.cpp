@@ -370,4 +370,13 @@ int64_t Shard::GetOutputWatermark() const {
   return watermark;
 }
 
+MarkerBound Shard::FindMarkerBound() {
+  MarkerBound bound;
+  if (context_.step.trailing_rows == TrailingRows::kBuffered) bound.AddBuffer(watermark_, GetOutputWatermark());
+  if (context_.step.trailing_rows == TrailingRows::kEmitted) {
+    for (Fragment& fragment : fragments_) bound.Merge(fragment.FindMarkerBound(watermark_));
+  }
+  return bound;
+}
+
 }  // namespace lockstep

@@ -44,6 +44,7 @@ class Shard {
   std::vector<ShardState<SnapshotBlock>> Snapshot(bool rewrites_all_blocks);
 
   int64_t GetOutputWatermark() const;
+  MarkerBound FindMarkerBound();  // It may scan the state.
   const OperatorMetrics& metrics() const { return metrics_; }
   const OperatorMetrics& metrics_before_firing() const { return metrics_before_firing_; }
 

@@ -202,6 +202,8 @@ void Fragment::SpillLargeValues(size_t max_bytes) {
 void Fragment::RecordDueTime(int64_t watermark, Duration now) {
   spill_watermark_ = operator_->HasDueWork(watermark) ? kMinWatermark : watermark;
   held_watermark_ = operator_->GetOutputWatermark(watermark);
+  if (context_->step.trailing_rows == TrailingRows::kEmitted)
+    held_marker_bound_ = operator_->FindMarkerBound(watermark);
   const bool has_due_times = operator_->ComputeEarliestDueTime(0, {}) != kMinWatermark;
   due_time_ = has_due_times ? operator_->GetOutputWatermark(kMaxWatermark - 1) + 1 : kMinWatermark;
   log_due_time_ = kMaxWatermark;
@@ -217,6 +219,7 @@ std::vector<Fragment> Fragment::Spill(size_t part_count, int64_t watermark, Dura
     Fragment& part = parts.emplace_back(*context_, range, false);
     part.spill_watermark_ = spill_watermark_;
     part.held_watermark_ = held_watermark_;
+    part.held_marker_bound_ = held_marker_bound_;
     part.due_time_ = due_time_;
     part.log_due_time_ = log_due_time_;
     part.spill_time_ = spill_time_;

@@ -56,6 +56,9 @@ class Fragment {
   bool HasDueWork(int64_t watermark) const { return !log_.empty() || operator_->HasDueWork(watermark); }
 
   int64_t GetOutputWatermark(int64_t watermark) const;
+  MarkerBound FindMarkerBound(int64_t watermark) {
+    return IsLogging() ? held_marker_bound_ : operator_->FindMarkerBound(watermark);
+  }
 
   // Promises that no later row has a watermark below `watermark`.
   void FinishEpoch(int64_t watermark);
@@ -103,6 +106,7 @@ class Fragment {
   int64_t due_time_ = kMinWatermark;         // Nothing is due below it.
   int64_t log_due_time_ = kMaxWatermark;     // No logged row is due below it.
   int64_t held_watermark_ = kMinWatermark;
+  MarkerBound held_marker_bound_{.limit = kMinWatermark};
   std::optional<Duration> spill_time_;
 };
 
