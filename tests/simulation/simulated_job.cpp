@@ -83,7 +83,11 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
         is_file_sink ? CreateFileSinkOnStore(table_options,
                                              cluster_.storage().OpenStore(fmt::format("{}-{}", name(), table_index)))
                      : CreateTransactionalSink(format, cluster_.sink_service(), topic_options);
-    connectors.sinks[table_index] = CreateCheckedSink(std::move(sink), [this](uint64_t id) { CheckRelease(id); });
+    const auto record_marker = [this, sink,
+                                &history = marker_histories_[table_index]](const CompletenessMarker& marker) {
+      cluster_.scheduler().RunAsObserver([&] { history.RecordMarker(marker, sink->GetReader()); });
+    };
+    connectors.sinks[table_index] = CreateCheckedSink(sink, [this](uint64_t id) { CheckRelease(id); }, record_marker);
   }
   plan_ = std::make_shared<const PhysicalPlan>(
       CreatePhysicalPlan(workload_.plan, std::move(connectors), {spec_.reference_fraction(), spec_.planner_seed()}));
@@ -139,8 +143,8 @@ bool SimulatedJob::HasEnded() const {
   return record_.state() == proto::JobRecord::FINISHED || record_.state() == proto::JobRecord::FAILED;
 }
 
-std::optional<SinkRows> SimulatedJob::ComputeExpectedRows() {
-  if (!is_live_) return workload_.expected_rows;
+SimulatedJob::ReferenceInput SimulatedJob::GetReferenceInput() {
+  if (!is_live_) return {workload_.connectors};
   ObjectStore& store = cluster_.observed_store();
   const proto::Manifest manifest = ReadManifest(store, record_.manifest_key());
   ReferenceOptions options{.overrides = ReadOverrides(store, record_.job_id(), manifest)};
@@ -152,11 +156,25 @@ std::optional<SinkRows> SimulatedJob::ComputeExpectedRows() {
     source = plan_->connectors.sources.at(table_index);
     options.inputs[table_index].partitions = GetPartitions(manifest, table_index);
   }
-  return ComputeReferenceRows(workload_.plan, connectors, options);
+  return {std::move(connectors), std::move(options)};
+}
+
+void SimulatedJob::CheckMarkers(const ReferenceInput& input, int table_index, const std::vector<std::string>& rows) {
+  const LogicalPlan& plan = workload_.plan;
+  std::vector<ReferenceOptions> queries;
+  for (int index = 0; index < std::ssize(plan.queries); ++index) {
+    if (plan.queries[index].sink->table_index == table_index)
+      queries.push_back(IsolateQuery(plan, index, input.options));
+  }
+  if (const auto violation = marker_histories_.at(table_index).FindViolation(plan, input.connectors, queries, rows)) {
+    RecordViolation(fmt::format("P3: in sink '{}', {}", plan.tables[table_index]->name, *violation));
+  }
 }
 
 void SimulatedJob::CheckOutcome() {
-  std::optional<SinkRows> expected_rows = ComputeExpectedRows();
+  const ReferenceInput input = GetReferenceInput();
+  std::optional<SinkRows> expected_rows =
+      is_live_ ? ComputeReferenceRows(workload_.plan, input.connectors, input.options) : workload_.expected_rows;
   if (record_.state() == proto::JobRecord::FAILED) {
     const bool is_lockstep_error =
         record_.error().starts_with("internal error") || record_.error().starts_with("store object");
@@ -170,9 +188,11 @@ void SimulatedJob::CheckOutcome() {
     std::vector<std::string> rows;
     sink->GetReader().ReadCommitted([&](std::string_view payload) { rows.emplace_back(payload); });
     std::ranges::sort(rows);
-    if (rows == (*expected_rows)[table_index]) continue;
-    RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,
-                                DescribeDifference(rows, (*expected_rows)[table_index])));
+    if (rows != (*expected_rows)[table_index]) {
+      return RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,
+                                         DescribeDifference(rows, (*expected_rows)[table_index])));
+    }
+    CheckMarkers(input, table_index, rows);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "simulation/marker_history.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/workload.h"
 
@@ -37,13 +38,19 @@ class SimulatedJob {
   // The number of epochs that the batch size forces on one node; 0 for the default size.
   int64_t CountMinEpochs() const;
 
-  // Compares the output with the reference's (P1).
+  // Compares the output with the reference's (P1), and checks each marker (P3).
   void CheckOutcome();
 
  private:
+  struct ReferenceInput {
+    JobConnectors connectors;
+    ReferenceOptions options;
+  };
+
   void CreatePlan(const SimulatedJobOptions& options, bool is_live);
   void CheckRelease(uint64_t checkpoint_id);
-  std::optional<SinkRows> ComputeExpectedRows();
+  ReferenceInput GetReferenceInput();
+  void CheckMarkers(const ReferenceInput& input, int table_index, const std::vector<std::string>& rows);
   void RecordViolation(const std::string& message);
 
   SimulatedCluster& cluster_;
@@ -54,6 +61,7 @@ class SimulatedJob {
   proto::JobRecord record_;
   uint64_t saved_checkpoint_id_ = 0;
   uint64_t released_checkpoint_id_ = 0;
+  std::map<int, MarkerHistory> marker_histories_;  // By table index.
 };
 
 }  // namespace lockstep

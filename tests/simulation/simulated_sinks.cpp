@@ -156,8 +156,8 @@ class TransactionalCommitter final : public SinkCommitter {
 
 class CheckedCommitter final : public SinkCommitter {
  public:
-  CheckedCommitter(std::shared_ptr<const Sink> sink, ReleaseCheck check_release)
-      : sink_(std::move(sink)), check_release_(std::move(check_release)) {}
+  CheckedCommitter(std::shared_ptr<const Sink> sink, ReleaseCheck check_release, MarkerObserver observe_marker)
+      : sink_(std::move(sink)), check_release_(std::move(check_release)), observe_marker_(std::move(observe_marker)) {}
 
   ClaimedDestination Claim(const SinkClaim& claim) const override { return sink_->GetCommitter().Claim(claim); }
   bool FinalizeOutput(const PublishedOutput& output) const override {
@@ -180,12 +180,14 @@ class CheckedCommitter final : public SinkCommitter {
 
   void PublishCompleteness(const CompletenessMarker& marker) const override {
     check_release_(marker.checkpoint_id);
+    observe_marker_(marker);
     sink_->GetCommitter().PublishCompleteness(marker);
   }
 
  private:
   std::shared_ptr<const Sink> sink_;
   ReleaseCheck check_release_;
+  MarkerObserver observe_marker_;
 };
 
 }  // namespace
@@ -200,10 +202,11 @@ std::shared_ptr<const Sink> CreateTransactionalSink(const std::shared_ptr<const 
       std::make_shared<TransactionalCommitter>(topic, service), std::make_shared<TopicReader>(format, topic));
 }
 
-std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release) {
+std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release,
+                                              MarkerObserver observe_marker) {
   return std::make_shared<Sink>(
       sink->GetProperties(), [sink] { return sink->CreateEncoder(); },
-      std::make_shared<CheckedCommitter>(sink, std::move(check_release)),
+      std::make_shared<CheckedCommitter>(sink, std::move(check_release), std::move(observe_marker)),
       std::shared_ptr<const SinkReader>(sink, &sink->GetReader()));
 }
 

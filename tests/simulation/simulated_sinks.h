@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "connectors/completeness_marker.h"
 #include "connectors/sink.h"
 #include "simulation/remote_service.h"
 #include "simulation/simulated_partitions.h"
@@ -18,6 +19,10 @@ std::shared_ptr<const Sink> CreateTransactionalSink(const std::shared_ptr<const 
 // Runs before the output or the marker of a checkpoint is released.
 using ReleaseCheck = std::function<void(uint64_t checkpoint_id)>;
 
-std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release);
+// Runs before a marker is written.
+using MarkerObserver = std::function<void(const CompletenessMarker& marker)>;
+
+std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release,
+                                              MarkerObserver observe_marker);
 
 }  // namespace lockstep

@@ -8,9 +8,7 @@
 #include "sql/compile_job.h"
 
 namespace lockstep {
-namespace {
 
-// Selects one query, and only the overrides that it could have had in a job of its own.
 ReferenceOptions IsolateQuery(const LogicalPlan& plan, int query_index, ReferenceOptions options) {
   const std::map<int, TablePtr> tables = ListScannedTables(*plan.queries[query_index].root);
   options.query_indexes = {query_index};
@@ -20,8 +18,6 @@ ReferenceOptions IsolateQuery(const LogicalPlan& plan, int query_index, Referenc
   });
   return options;
 }
-
-}  // namespace
 
 Workload LoadWorkload(const std::filesystem::path& directory) {
   std::ifstream file(directory / "job.sql");

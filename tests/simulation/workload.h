@@ -25,6 +25,9 @@ struct Workload {
 // Throws PlanError if the job is refused, and JobError if its input cannot be read.
 Workload LoadWorkload(const std::filesystem::path& directory);
 
+// Selects one query, and only the overrides that it could have had in a job of its own.
+ReferenceOptions IsolateQuery(const LogicalPlan& plan, int query_index, ReferenceOptions options);
+
 // Returns nothing if the job fails.
 std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobConnectors& connectors,
                                              const ReferenceOptions& options);
