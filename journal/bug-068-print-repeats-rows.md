@@ -14,4 +14,9 @@ dies just before the first and one that dies just after it leave the same store.
 segment in one or repeats it in the other. It repeats it.
 
 **Tests.** In `tests/integration/completeness/test_sink_completeness.py`, `test_a_recovery_does_not_print_rows_again` now kills the job once the record exists. The
-tester's script, which kills a second after the rows, fails with 897b4eb and passes. `test_a_kill_while_rows_are_printed_repeats_none` is expected to fail.
+tester's script, which kills a second after the rows, fails with 897b4eb and passes.
+
+**Stated as a limit.** The manual now calls `print` at-least-once, and the job warns before the only segment that can be a repetition: the first
+unrecorded one of a restored checkpoint. A record of intent before each segment was considered. It costs a fourth store request, and the warning
+would still have to say "may", since a process can die between the intent and the write. The expected-failure test asked for the impossible. Its replacement,
+`test_a_kill_while_rows_are_printed_loses_none_and_announces_the_repeated_ones`, requires every row, the warning, and no more repeated bytes than it names.

@@ -270,7 +270,8 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
                                  .baseline = baselines_.at(destination_id)};
   publisher = sink.GetProperties().needs_stored_progress
                   ? CreateStoredProgressPublisher(sink.GetCommitter().CreatePublisher(options), context_.store,
-                                                  destination_id, options)
+                                                  *plan_->logical_plan.tables[destination_id],
+                                                  history_.branch_ids.rbegin()->first - 1, options)
                   : sink.GetCommitter().CreatePublisher(options);
   return publisher;
 }

@@ -1,6 +1,7 @@
 #include "cluster/publishing/stored_progress.h"
 
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <utility>
 
@@ -11,12 +12,14 @@ namespace {
 
 class StoredProgressPublisher final : public SinkPublisher {
  public:
-  StoredProgressPublisher(std::unique_ptr<SinkPublisher> publisher, std::shared_ptr<ObjectStore> store, int table_index,
-                          PublisherOptions options)
+  StoredProgressPublisher(std::unique_ptr<SinkPublisher> publisher, std::shared_ptr<ObjectStore> store,
+                          const TableDefinition& table, uint64_t restored_checkpoint_id, PublisherOptions options)
       : publisher_(std::move(publisher)),
         store_(std::move(store)),
         options_(std::move(options)),
-        key_prefix_(GetSinkProgressPrefix(options_.job_id, options_.shard_index, table_index)) {}
+        key_prefix_(GetSinkProgressPrefix(options_.job_id, options_.shard_index, table.table_index)),
+        table_name_(table.name),
+        restored_checkpoint_id_(restored_checkpoint_id) {}
 
   void Publish(const OutputUnit& unit) override {
     if (!progress_) progress_ = ReadProgress();
@@ -26,6 +29,14 @@ class StoredProgressPublisher final : public SinkPublisher {
       if (end <= *progress_) continue;
       std::string segment = unit.segment_loaders[index]();
       options_.confirm_ownership();
+      // An earlier attempt began a segment only after it had recorded the previous one.
+      if (!std::exchange(has_published_, true) && unit.checkpoint_id <= restored_checkpoint_id_) {
+        spdlog::warn(
+            "sink `{}` may repeat up to {} bytes of rows: the job was interrupted before it recorded segment {} of "
+            "checkpoint {}, shard {}, and the sink cannot be read back. Use a file or Kafka sink for rows that must "
+            "appear once",
+            table_name_, segment.size(), index, unit.checkpoint_id, options_.shard_index);
+      }
       publisher_->Publish({.checkpoint_id = unit.checkpoint_id, .segment_loaders = {[&] { return segment; }}});
       progress_ = end;
       is_stored_ = false;
@@ -63,6 +74,9 @@ class StoredProgressPublisher final : public SinkPublisher {
   const std::shared_ptr<ObjectStore> store_;
   const PublisherOptions options_;
   const std::string key_prefix_;
+  const std::string table_name_;
+  const uint64_t restored_checkpoint_id_;
+  bool has_published_ = false;
   std::optional<Progress> progress_;
   bool is_stored_ = true;
   std::vector<std::string> stored_keys_;
@@ -71,10 +85,12 @@ class StoredProgressPublisher final : public SinkPublisher {
 }  // namespace
 
 std::unique_ptr<SinkPublisher> CreateStoredProgressPublisher(std::unique_ptr<SinkPublisher> publisher,
-                                                             std::shared_ptr<ObjectStore> store, int table_index,
+                                                             std::shared_ptr<ObjectStore> store,
+                                                             const TableDefinition& table,
+                                                             uint64_t restored_checkpoint_id,
                                                              PublisherOptions options) {
-  return std::make_unique<StoredProgressPublisher>(std::move(publisher), std::move(store), table_index,
-                                                   std::move(options));
+  return std::make_unique<StoredProgressPublisher>(std::move(publisher), std::move(store), table,
+                                                   restored_checkpoint_id, std::move(options));
 }
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 """A sink's consumers see each row once, and no sign of completeness before it is true."""
 
 import os
+import re
 import shutil
 import subprocess
 
@@ -10,7 +11,6 @@ from event_jobs import FILE_SOURCE, write_partitions
 from kafka_cluster import KafkaCluster, build_java_command
 from kafka_driver import KafkaDriver
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from refusable_jobs import run_until_unless_refused, stop_job_when
 from server_process import wait_until
@@ -67,19 +67,22 @@ def test_a_recovery_does_not_print_rows_again(kafka, driver, tmp_path):
         with RunningJob(tmp_path, stdout=stdout) as job:
             job.wait_until(lambda: '{"id":2}' in path.read_text(), "the second row")
     assert path.read_text().splitlines() == ['{"id":1}', '{"id":2}']
+    assert "may repeat" not in job.read_log()
 
 
-@mark_known_bug(68, is_deterministic=False)
-def test_a_kill_while_rows_are_printed_repeats_none(tmp_path):
+def test_a_kill_while_rows_are_printed_loses_none_and_announces_the_repeated_ones(tmp_path):
     """The first process blocks on a full pipe, of which the first line has been read."""
     write_partitions(tmp_path / "input", [[message.value for message in make_messages(range(50_000))]])
     write_job(tmp_path, FILE_SOURCE, {"connector": "print"})
     with RunningJob(tmp_path, stdout=subprocess.PIPE) as job:
         first_line = job.process.stdout.readline()
-    job.process.stdout.close()
-    assert (
-        os.fsdecode(first_line) not in run_lockstep(tmp_path, "run", "job.sql").stdout.splitlines(keepends=True)[:1000]
-    )
+    with job.process.stdout as stdout:
+        earlier_rows = (first_line + stdout.read()).decode().split("\n")[:-1]
+    result = run_lockstep(tmp_path, "run", "job.sql")
+    rows = result.stdout.splitlines()
+    assert {*earlier_rows, *rows} == {f'{{"id":{id_}}}' for id_ in range(50_000)}
+    (byte_count,) = re.findall(r"sink `results` may repeat up to (\d+) bytes", result.stderr)
+    assert 0 < sum(len(row) + 1 for row in set(earlier_rows) & set(rows)) <= int(byte_count)
 
 
 def test_a_pending_file_without_a_checksum_is_rolled_once(kafka, driver, tmp_path):
