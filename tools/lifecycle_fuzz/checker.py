@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from types import MappingProxyType
 from typing import NamedTuple
 
 from .edits import MAX_WATERMARK_DELAY_SECONDS
@@ -97,6 +98,7 @@ class Snapshot(NamedTuple):
     marker: Marker
     rows: list[Row]
     high_watermarks: Sequence[int] = ()  # Of a topic's partitions, after the marker was read and before the rows.
+    positions: Mapping[Row, tuple[int, int]] = MappingProxyType({})  # In a topic: each row's partition and offset.
 
 
 def is_window_due(row: Row, query: Query, second: float) -> bool:
@@ -117,11 +119,27 @@ def check_completeness(snapshot: Snapshot, versions: Mapping[int, Query], events
         raise ViolationError("marker passed a gap", f"event {min(missing_ids)} is missing at {snapshot.marker}")
 
 
-def check_progress(earlier: Snapshot, later: Snapshot, versions: Mapping[int, Query]) -> None:
+def list_rows_after_marker(earlier: Snapshot, later: Snapshot) -> set[Row]:
+    """Returns the rows of `later` that a consumer who follows the marker of `earlier` does not read.
+
+    In a topic the offset decides, because an open transaction hides the committed rows after it from one read.
+    """
+    if not earlier.high_watermarks:
+        return set(later.rows) - set(earlier.rows)
+    return {row for row, (partition, offset) in later.positions.items() if offset >= earlier.high_watermarks[partition]}
+
+
+def check_progress(snapshots: Sequence[Snapshot], versions: Mapping[int, Query]) -> None:
+    """Checks the last of all reads of one destination. It meets every marker, since rows can stay hidden."""
+    for earlier in snapshots:
+        check_snapshot_pair(earlier, snapshots[-1], versions)
+
+
+def check_snapshot_pair(earlier: Snapshot, later: Snapshot, versions: Mapping[int, Query]) -> None:
     if later.marker.is_behind(earlier.marker):
         raise ViolationError("marker moved backward", f"from {earlier.marker} to {later.marker}")
     if retracted_rows := set(earlier.rows) - set(later.rows):
         raise ViolationError("retracted row", str(min(retracted_rows)))
-    for row in set(later.rows) - set(earlier.rows):
+    for row in list_rows_after_marker(earlier, later):
         if is_window_due(row, versions[row.version], earlier.marker.output_second):
             raise ViolationError("row behind the marker", f"{row} appeared after {earlier.marker}")

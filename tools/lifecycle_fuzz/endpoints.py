@@ -69,6 +69,13 @@ def read_directory(directory: Path) -> Snapshot:
     return Snapshot(marker, [parse_row(fields, path.parent.name) for path in paths for fields in read_records(path)])
 
 
+def read_row_positions(driver: KafkaDriver, topic: str) -> list[tuple[Row, tuple[int, int]]]:
+    """Returns each committed row with its partition and offset."""
+    return [
+        (parse_message(message), (message.partition or 0, message.offset or 0)) for message in driver.consume(topic)
+    ]
+
+
 def read_topic(driver: KafkaDriver, topic: str) -> Snapshot:
     markers: dict[str, Marker] = {}
     for message in driver.consume(f"_lockstep.{topic}"):
@@ -78,20 +85,21 @@ def read_topic(driver: KafkaDriver, topic: str) -> Snapshot:
                 raise ViolationError("marker moved backward", f"{message.key} at offset {message.offset}")
             markers[message.key] = marker
     high_watermarks = driver.list_end_offsets(topic, "read_uncommitted")
-    rows = list(map(parse_message, driver.consume(topic)))
-    return Snapshot(Marker(*map(max, zip(Marker(), *markers.values(), strict=True))), rows, high_watermarks)
+    positions = read_row_positions(driver, topic)
+    marker = Marker(*map(max, zip(Marker(), *markers.values(), strict=True)))
+    return Snapshot(marker, [row for row, _ in positions], high_watermarks, dict(positions))
 
 
-def read_rows_below(driver: KafkaDriver, topic: str, end_offsets: Sequence[int]) -> list[Row]:
+def read_rows_below(driver: KafkaDriver, topic: str, end_offsets: Sequence[int]) -> list[tuple[Row, tuple[int, int]]]:
     """Waits for the open transactions below `end_offsets`, which hide the committed rows after them."""
     wait_until(
         lambda: all(map(operator.ge, driver.list_end_offsets(topic, "read_committed"), end_offsets)),
         f"the open transactions of {topic} to end",
     )
     return [
-        parse_message(message)
-        for message in driver.consume(topic)
-        if message.offset is not None and message.offset < end_offsets[message.partition or 0]
+        (row, (partition, offset))
+        for row, (partition, offset) in read_row_positions(driver, topic)
+        if offset < end_offsets[partition]
     ]
 
 

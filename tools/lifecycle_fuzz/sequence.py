@@ -75,7 +75,7 @@ class LifecycleSequence:
         self._stores = [self._store]
         self._events: list[Event] = []
         self._versions: dict[Destination, dict[int, Query]] = collections.defaultdict(dict)
-        self._snapshots: dict[Destination, Snapshot] = {}
+        self._snapshots: dict[Destination, list[Snapshot]] = {}
         self._skipped_ids: dict[str, list[str]] = collections.defaultdict(list)  # By option.
         self._processes: list[JobProcess] = []
         self._started_job = self._store.job
@@ -116,7 +116,7 @@ class LifecycleSequence:
         finally:
             for process in self._processes:
                 process.kill_all_nodes()
-        self.counts["rows checked"] += sum(len(snapshot.rows) for snapshot in self._snapshots.values())
+        self.counts["rows checked"] += sum(len(snapshots[-1].rows) for snapshots in self._snapshots.values())
 
     def _edit_job(self) -> None:
         self._end_job()
@@ -330,13 +330,17 @@ class LifecycleSequence:
                 raise
             # A marker covers the rows below the high watermarks. Waiting for them at every read would let the
             # transaction of each killed process time out before the restart.
-            rows = read_rows_below(self._driver, destination.name, snapshot.high_watermarks)
+            positions = read_rows_below(self._driver, destination.name, snapshot.high_watermarks)
+            rows = [row for row, _ in positions]
             check_completeness(snapshot._replace(rows=rows), self._versions[destination], self._events)
             check_rows(rows, self._versions[destination], self._events)
-            snapshot = snapshot._replace(rows=sorted({*snapshot.rows, *rows}))
+            snapshot = snapshot._replace(
+                rows=sorted({*snapshot.rows, *rows}), positions={**snapshot.positions, **dict(positions)}
+            )
             self.counts["reads behind an open transaction"] += 1
-        check_progress(self._snapshots.get(destination, snapshot), snapshot, self._versions[destination])
-        self._snapshots[destination] = snapshot
+        snapshots = self._snapshots.setdefault(destination, [])
+        snapshots.append(snapshot)
+        check_progress(snapshots, self._versions[destination])
         return snapshot.rows
 
     def _check_destinations(self) -> None:

@@ -1,9 +1,12 @@
 """Short seeded runs of the differential fuzzers."""
 
 import importlib
+import json
 import os
 import subprocess
 import sys
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 from kafka_driver import Message
@@ -152,4 +155,35 @@ def test_life_cycle_reader_sees_exactly_the_rows_below_the_high_watermark(driver
     produce_total(3)
     driver.produce(topic, [], open_transaction, "abort")
     assert snapshot.rows == []
-    assert [row.total for row in endpoints.read_rows_below(driver, topic, snapshot.high_watermarks)] == [2]
+    assert [row.total for row, _ in endpoints.read_rows_below(driver, topic, snapshot.high_watermarks)] == [2]
+
+
+@pytest.mark.parametrize("is_row_before_marker", [True, False])
+def test_life_cycle_checker_judges_a_hidden_row_by_its_offset(is_row_before_marker, driver, monkeypatch):
+    topic = f"life-cycle-hidden-row-{is_row_before_marker}"
+    monkeypatch.syspath_prepend(PROJECT_ROOT)
+    checker = importlib.import_module("tools.lifecycle_fuzz.checker")
+    endpoints = importlib.import_module("tools.lifecycle_fuzz.endpoints")
+    versions = {1: SimpleNamespace(logic=SimpleNamespace(get_session_gap_seconds=lambda: 0))}
+    snapshots = []
+
+    def check_topic():
+        snapshots.append(endpoints.read_topic(driver, topic))
+        checker.check_progress(snapshots, versions)
+
+    driver.create_topic(topic)
+    driver.create_topic(f"_lockstep.{topic}")
+    row = Message("1,0,2020-01-01 00:00:00,2020-01-01 00:00:01,1", 0)
+    open_transaction = {"transactional.id": topic, "transaction.timeout.ms": 600_000}
+    driver.produce(topic, [row], open_transaction)
+    driver.produce(topic, [row] if is_row_before_marker else [])
+    marker = json.dumps({"watermark": (endpoints.START_TIME.timestamp() + 5) * 1000})
+    driver.produce(f"_lockstep.{topic}", [Message(marker, 0, key="complete/results")])
+    check_topic()
+    driver.produce(topic, [] if is_row_before_marker else [row])
+    check_topic()
+    driver.produce(topic, [], open_transaction, "abort")
+    assert len(endpoints.read_rows_below(driver, topic, snapshots[-1].high_watermarks)) == 1
+    with nullcontext() if is_row_before_marker else pytest.raises(checker.ViolationError, match="behind the marker"):
+        check_topic()
+    assert [len(snapshot.rows) for snapshot in snapshots] == [0, 0, 1]
