@@ -16,5 +16,18 @@ TEST(WatermarkOrderBufferTest, APartitionEndsAfterItsLastAdvance) {
   EXPECT_EQ(epoch.watermark_changes.back().watermark, kMaxWatermark);
 }
 
+TEST(PartitionEndTest, AnUnboundedPartitionDoesNotEndBehindItsFrontier) {
+  WatermarkOrderBuffer buffer({.position = MakePosition(1), .watermark = 5, .row_count = 1},
+                              {.reports_watermark_changes = true}, {});
+  const OrderKey frontier = buffer.GetFrontier();
+  buffer.MarkFinished();
+  TableEpoch epoch;
+  buffer.Consume(kLastOrderKey, epoch);
+  ASSERT_EQ(epoch.watermark_changes.size(), 1U);
+  EXPECT_EQ(epoch.watermark_changes.front().watermark, kMaxWatermark);
+  EXPECT_EQ(epoch.watermark_changes.front().cause, frontier);
+  EXPECT_EQ(epoch.overrides.size(), 1U);
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -52,6 +52,11 @@ void WatermarkOrderBuffer::AdvanceWatermark(int64_t watermark) {
 }
 
 void WatermarkOrderBuffer::MarkFinished() {
+  // Cuts do not wait for the end of an unbounded partition, such as one of a deleted topic, so they may have passed its
+  // last row. An advance that raises nothing gives the end an order key at the frontier, which a replay also uses.
+  if (!is_input_finished_ && !options_.is_bounded && options_.reports_watermark_changes && !candidate_) {
+    AdvanceWatermark(watermark_);
+  }
   is_input_finished_ = true;
   AssignOrderKeys();
 }
