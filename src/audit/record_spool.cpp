@@ -55,10 +55,10 @@ bool RecordSpool::Read(std::string& record) {
   return true;
 }
 
-void RecordSpool::Scan(const RecordConsumer& consume, int64_t max_count) {
+void RecordSpool::Scan(const RecordConsumer& consume) {
   Rewind();
   std::string record;
-  for (int64_t count = 0; count < max_count && Read(record); ++count) consume(record);
+  while (Read(record)) consume(record);
 }
 
 void RecordSorter::Add(std::string record) {

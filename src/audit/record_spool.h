@@ -26,8 +26,8 @@ class RecordSpool {
   // Returns false after the last record.
   bool Read(std::string& record);
 
-  // Calls `consume` with the first `max_count` records.
-  void Scan(const RecordConsumer& consume, int64_t max_count = INT64_MAX);
+  // Calls `consume` with each record.
+  void Scan(const RecordConsumer& consume);
 
  private:
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;

@@ -31,8 +31,8 @@ namespace {
 struct ExpectedRows {
   RecordSpool rows;
   std::string payload_prefix;
-  int64_t required_row_count = 0;  // The first so many must be visible,
-  int64_t saved_row_count = 0;     // and the first so many must be visible or await their publication.
+  std::vector<bool> is_required;  // For each row: it must be visible.
+  std::vector<bool> is_saved;     // For each row: it must be visible or await its publication.
 };
 
 struct SinkRows {
@@ -386,38 +386,43 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
         return RunReference(plan.logical_plan, connectors, std::move(options), append_rows);
       });
   for (const auto& [query_index, query] : result.queries) {
-    expected.at(query_index).required_row_count = query.complete_row_count;
-    expected.at(query_index).saved_row_count = query.saved_row_count;
+    expected.at(query_index).is_required = query.is_complete_row;
+    expected.at(query_index).is_saved = query.is_saved_row;
   }
 }
 
 void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedRows>& expected,
                  size_t max_example_count) {
-  const auto scan_expected = [&](int64_t ExpectedRows::* row_count) -> RowScanner {
-    return [&, row_count](const RecordConsumer& consume) {
+  const auto scan_expected = [&](std::vector<bool> ExpectedRows::* is_selected) -> RowScanner {
+    return [&, is_selected](const RecordConsumer& consume) {
       const auto consume_in_scope = [&](std::string_view row) {
         if (!scope.is_ignored_row || !scope.is_ignored_row(row.substr(0, row.rfind('\n')))) consume(row);
       };
       for (const int query_index : sink.query_indexes) {
         ExpectedRows& query = expected.at(query_index);
-        query.rows.Scan(consume_in_scope, row_count != nullptr ? query.*row_count : INT64_MAX);
+        size_t row_index = 0;
+        query.rows.Scan([&](std::string_view row) {
+          if (is_selected == nullptr) return consume_in_scope(row);
+          const std::vector<bool>& flags = query.*is_selected;
+          if (row_index < flags.size() && flags[row_index++]) consume_in_scope(row);
+        });
       }
     };
   };
   const RowScanner scan_committed = [&](const RecordConsumer& consume) { sink.committed_rows.Scan(consume); };
-  RowComparison missing =
-      FindExcessRows(scan_expected(&ExpectedRows::required_row_count), scan_committed, max_example_count);
+  RowComparison missing = FindExcessRows(scan_expected(&ExpectedRows::is_required), scan_committed, max_example_count);
   sink.result.committed_row_count = missing.right_row_count;
   // The marker is part of the sink, so it may have been lost or replaced together with the rows.
   const auto exceeds_marker = [&](int query_index) {
-    return expected.at(query_index).saved_row_count > expected.at(query_index).required_row_count;
+    return std::ranges::count(expected.at(query_index).is_saved, true) >
+           std::ranges::count(expected.at(query_index).is_required, true);
   };
   if (std::ranges::any_of(sink.query_indexes, exceeds_marker)) {
     const RowScanner scan_saved = [&](const RecordConsumer& consume) {
       sink.committed_rows.Scan(consume);
       sink.unpublished_rows.Scan(consume);
     };
-    RowComparison lost = FindExcessRows(scan_expected(&ExpectedRows::saved_row_count), scan_saved, max_example_count);
+    RowComparison lost = FindExcessRows(scan_expected(&ExpectedRows::is_saved), scan_saved, max_example_count);
     if (lost.left_only_count > missing.left_only_count) missing = std::move(lost);
   }
   RowComparison unexpected = FindExcessRows(scan_committed, scan_expected(nullptr), max_example_count);

@@ -78,6 +78,14 @@ std::vector<int> OperatorTree::ListLeavesOfStatefulAncestor(int leaf_index) cons
   return leaf_indexes;
 }
 
+int64_t OperatorTree::GetBranchWatermark(int leaf_index) const {
+  int branch_index = leaf_node_indexes_[leaf_index];
+  for (int index = branch_index; index >= 0; index = nodes_[index].parent_index) {
+    if (nodes_[index].is_stateful) branch_index = index;
+  }
+  return nodes_[branch_index].output_watermark;
+}
+
 void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {
   EmitRow(leaf_node_indexes_[leaf_index], std::move(row), nullptr, /*is_result=*/false, output);
 }

@@ -38,6 +38,10 @@ class OperatorTree {
   // The watermark that follows the rows that the root has emitted.
   int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
 
+  // The same for the rows that come from `leaf_index`: the watermark of the last stateful operator above it, or its
+  // own. A union passes those rows on at once, so this can be ahead of the root's.
+  int64_t GetBranchWatermark(int leaf_index) const;
+
   // Exports all state, watermarks included. A new tree for the same plan imports every entry, in the same order.
   void ExportState(const std::function<void(const Value& entry)>& consume) const;
   void ImportState(const Value& entry);

@@ -55,5 +55,20 @@ TEST_F(StopPositionTest, EndAtStopFiresEveryWindow) {
   EXPECT_EQ(result_.queries.at(0).watermark, kMaxWatermark);
 }
 
+TEST(DueRowsTest, EachBranchOfAUnionIsJudgedByItsOwnWatermark) {
+  const LogicalPlan plan = CompileJob(R"(
+      CREATE TABLE bid (ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '8' SECOND)
+      WITH ('connector' = 'filesystem', 'path' = 'input/bid', 'format' = 'json');
+      CREATE TABLE results (row_count BIGINT) WITH ('connector' = 'blackhole');
+      CREATE VIEW counts AS SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(ts), INTERVAL '1' MINUTE))
+      GROUP BY window_start, window_end;
+      INSERT INTO results SELECT * FROM counts UNION ALL SELECT * FROM counts;)");
+  const JobConnectors connectors = CreateConnectors(plan, LOCKSTEP_SOURCE_DIRECTORY "/tests/simulation/trailing_rows");
+  // The second window fires 1 ms after this watermark.
+  const ReferenceOptions options{.complete_watermarks = {{0, kStartOf2024 + 119'998}}};
+  EXPECT_THAT(RunReference(plan, connectors, options, [](int, const std::string&) {}).queries.at(0).is_complete_row,
+              ElementsAre(true, true, false, false, false, false));
+}
+
 }  // namespace
 }  // namespace lockstep

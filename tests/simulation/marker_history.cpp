@@ -47,8 +47,9 @@ std::optional<std::string> MarkerHistory::CheckOutputWatermark(const LogicalPlan
         RunReference(plan, connectors, options, [&](int /*query_index*/, const std::string& staged_bytes) {
           reader.ReadStaged(staged_bytes, [&](std::string_view payload) { rows.emplace_back(payload); });
         });
-    rows.resize(result.queries.at(query_index).complete_row_count);
-    for (const std::string& payload : rows) ++due_counts[payload];
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (result.queries.at(query_index).is_complete_row.at(index)) ++due_counts[rows[index]];
+    }
   }
   for (const auto& [payload, due_count] : due_counts) {
     if (CountVisibleRows(payload, marker_index) >= due_count) continue;

@@ -18,6 +18,29 @@ namespace {
 constexpr size_t kOutputBatchRowCount = 1024;
 
 // One query's operators and the encoding of its output.
+// Records which of a query's output rows are due at or before a watermark. Without one it records nothing.
+class DueRows {
+ public:
+  explicit DueRows(std::optional<int64_t> limit = std::nullopt) : limit_(limit) {}
+
+  // `watermark` is that of the row's branch before the current step.
+  void AddRow(int64_t watermark) {
+    if (limit_) is_due_.push_back(watermark < *limit_ || *limit_ == kMaxWatermark);
+  }
+
+  // The rows from `first_row` on were emitted when their branch rose to `watermark`.
+  void FinishWatermark(int64_t first_row, int64_t watermark) {
+    if (limit_ && watermark > *limit_) std::fill(is_due_.begin() + first_row, is_due_.end(), false);
+  }
+
+  bool DiffersFromPreviousRow(int64_t row) const { return limit_ && is_due_[row] != is_due_[row - 1]; }
+  std::vector<bool> ReleaseFlags() { return std::move(is_due_); }
+
+ private:
+  std::optional<int64_t> limit_;
+  std::vector<bool> is_due_;
+};
+
 class QueryRunner final : public RowCollector {
  public:
   QueryRunner(const ReferenceJob& job, int query_index)
@@ -30,14 +53,16 @@ class QueryRunner final : public RowCollector {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
     for (const LogicalNodePtr& leaf : tree_.leaves())
       leaves_.push_back({std::get<ScanNode>(leaf->operation).table->table_index});
-    const auto watermark = job.options.complete_watermarks.find(query_index);
-    if (watermark != job.options.complete_watermarks.end()) complete_watermark_ = watermark->second;
-    if (options_.saved_watermarks.contains(query_index)) saved_watermark_ = options_.saved_watermarks.at(query_index);
+    if (options_.complete_watermarks.contains(query_index))
+      complete_rows_ = DueRows(options_.complete_watermarks.at(query_index));
+    if (options_.saved_watermarks.contains(query_index))
+      saved_rows_ = DueRows(options_.saved_watermarks.at(query_index));
     if (options_.start_positions.contains(query_index)) start_positions_ = options_.start_positions.at(query_index);
   }
 
   void Emit(Row row, const Firing* /*firing*/) override {
     ++result_.output_row_count;
+    for (DueRows* rows : {&complete_rows_, &saved_rows_}) rows->AddRow(branch_watermark_);
     output_rows_.push_back(std::move(row));
     if (output_rows_.size() == kOutputBatchRowCount) FlushOutput();
   }
@@ -61,6 +86,7 @@ class QueryRunner final : public RowCollector {
     if (options_.intercept_row)
       return options_.intercept_row(query_index_, leaf_index, row, {origin, leaves_[leaf_index].watermark});
     current_record_ = origin;
+    branch_watermark_ = tree_.GetBranchWatermark(leaf_index);
     depends_on_override_ = has_advanced_watermark || leaves_[leaf_index].watermark > origin.rank;
     RunOperators([&] { tree_.ProcessRow(leaf_index, std::move(row), *this); });
   }
@@ -85,8 +111,8 @@ class QueryRunner final : public RowCollector {
   ReferenceQueryResult Finish() {
     FlushOutput();
     result_.watermark = tree_.GetOutputWatermark();
-    if (complete_watermark_ == kMaxWatermark) result_.complete_row_count = result_.output_row_count;
-    if (saved_watermark_ == kMaxWatermark) result_.saved_row_count = result_.output_row_count;
+    result_.is_complete_row = complete_rows_.ReleaseFlags();
+    result_.is_saved_row = saved_rows_.ReleaseFlags();
     return result_;
   }
 
@@ -121,31 +147,27 @@ class QueryRunner final : public RowCollector {
   }
 
   void ProcessWatermark(int leaf_index, int64_t watermark) {
-    const int64_t earlier_watermark = tree_.GetOutputWatermark();
+    branch_watermark_ = tree_.GetBranchWatermark(leaf_index);
     row_count_before_watermark_ = result_.output_row_count;
     RunOperators([&] { tree_.ProcessWatermark(leaf_index, watermark, *this); });
-    const auto count_due_rows = [&](int64_t limit, int64_t& row_count) {
-      if (earlier_watermark >= limit) return;
-      row_count = tree_.GetOutputWatermark() <= limit ? result_.output_row_count : row_count_before_watermark_;
-    };
-    count_due_rows(complete_watermark_, result_.complete_row_count);
-    count_due_rows(saved_watermark_, result_.saved_row_count);
+    for (DueRows* rows : {&complete_rows_, &saved_rows_}) {
+      rows->FinishWatermark(row_count_before_watermark_, tree_.GetBranchWatermark(leaf_index));
+    }
   }
 
-  // An encoder may reorder a batch, so none spans a row count that is or may become one of the due counts.
+  // An encoder may reorder a batch, so the rows of each are, and stay, equally due.
   void FlushOutput() {
     if (output_rows_.empty()) return;
     std::string staged_bytes;
-    for (const int64_t row_count :
-         std::set{result_.complete_row_count, result_.saved_row_count, row_count_before_watermark_}) {
-      const int64_t later_row_count = result_.output_row_count - row_count;
-      if (later_row_count == 0 || later_row_count >= std::ssize(output_rows_)) continue;
-      const auto end = output_rows_.end() - later_row_count;
-      const std::vector<Row> rows(std::move_iterator(output_rows_.begin()), std::move_iterator{end});
-      encoder_->Encode(MakeBatch(output_types_, rows), staged_bytes);
-      output_rows_.erase(output_rows_.begin(), end);
+    const int64_t first_row = result_.output_row_count - std::ssize(output_rows_);
+    for (int64_t begin = first_row, end = begin + 1; end <= result_.output_row_count; ++end) {
+      if (end == result_.output_row_count || end == row_count_before_watermark_ ||
+          complete_rows_.DiffersFromPreviousRow(end) || saved_rows_.DiffersFromPreviousRow(end)) {
+        encoder_->Encode(MakeBatch(output_types_, std::span(output_rows_).subspan(begin - first_row, end - begin)),
+                         staged_bytes);
+        begin = end;
+      }
     }
-    encoder_->Encode(MakeBatch(output_types_, output_rows_), staged_bytes);
     output_rows_.clear();
     consume_(query_index_, std::move(staged_bytes));
   }
@@ -160,8 +182,9 @@ class QueryRunner final : public RowCollector {
   std::vector<DataType> output_types_;
   std::vector<Row> output_rows_;
   std::map<int64_t, int64_t> start_positions_;  // By partition id.
-  int64_t complete_watermark_ = kMinWatermark;
-  int64_t saved_watermark_ = kMinWatermark;
+  DueRows complete_rows_;
+  DueRows saved_rows_;
+  int64_t branch_watermark_ = kMinWatermark;  // Before the current row or watermark.
   ReferenceQueryResult result_;
   int64_t row_count_before_watermark_ = 0;
   OrderKey current_record_;

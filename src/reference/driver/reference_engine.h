@@ -38,8 +38,8 @@ struct ReferenceOptions {
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
   bool skips_failing_results = false;          // Even if the plan lacks the setting (types/failing_results.h).
-  std::map<int, int64_t> complete_watermarks;  // By query index, for `complete_row_count`.
-  std::map<int, int64_t> saved_watermarks;     // Likewise for `saved_row_count`.
+  std::map<int, int64_t> complete_watermarks;  // By query index, for `is_complete_row`.
+  std::map<int, int64_t> saved_watermarks;     // Likewise for `is_saved_row`.
   // By query index, for all queries or none: for each scan, from left to right, a condition that every row meets on
   // which the query's output depends.
   std::map<int, std::vector<ExpressionPtr>> scan_filters;
@@ -54,10 +54,10 @@ struct ReferenceOptions {
 
 struct ReferenceQueryResult {
   int64_t output_row_count = 0;
-  // The first so many output rows are due at or before the query's entry in `complete_watermarks`. It excludes the rows
-  // of a watermark that passes that entry.
-  int64_t complete_row_count = 0;
-  int64_t saved_row_count = 0;        // Likewise for `saved_watermarks`.
+  // For each output row, if the query has an entry in `complete_watermarks`: whether the row is due at or before that.
+  // It excludes the rows of a watermark that passes the entry.
+  std::vector<bool> is_complete_row;
+  std::vector<bool> is_saved_row;     // Likewise for `saved_watermarks`.
   int64_t late_row_count = 0;         // Drops.
   int64_t partly_late_row_count = 0;  // Reports of Lateness::kPartial.
   int64_t late_record_count = 0;      // Source rows that were reported at least once.
