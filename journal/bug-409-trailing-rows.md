@@ -25,3 +25,15 @@ A first draft took the bound from the watermark of the join's core. A shard with
 
 **Checks.** The join asserts that its bound never decreases. The simulator records the visible rows before each marker, and takes each row's event time from a batch evaluation over
 the punctual records, which uses no output watermark. `test_marker_promises.py` has the case on real sinks, through kills.
+
+| Part removed | Failures in 400 schedules of `tests/simulation/trailing_rows` |
+|---|---|
+| None | 0 (also in 2,000) |
+| The whole limit | 159 |
+| The reference join's bound | 17 |
+| The wait for buffering operators | 15 |
+| The bound of a spilled fragment | 11 |
+| The reach of a second join | 5 |
+| The resolver's bound | 3 |
+
+Without the limit, 1,500 schedules of `tests/cases` all passed, so the bug needed cases of its own. It is a planted bug on those.

@@ -72,7 +72,7 @@ class OuterJoinJob:
 
     START_TIME = datetime.datetime(2024, 1, 1, 12, tzinfo=datetime.UTC)
 
-    def __init__(self, kafka, driver, directory):
+    def __init__(self, kafka, driver, directory, rows="unmatched"):
         self._driver, self._directory = driver, directory
         self.topics = {table: create_topic(driver) for table in ("bid", "win", "messages")}
         options = {table: format_options(get_table_options(kafka, topic)) for table, topic in self.topics.items()}
@@ -81,13 +81,14 @@ class OuterJoinJob:
             "sink.partition-commit.delay": "1 min",
             "partition.time-extractor.timestamp-pattern": "2024-01-01 12:$mi:00",
         }
-        query = """SELECT b.id, DATE_FORMAT(b.ts, 'mm') FROM bid b LEFT JOIN win w
-            ON b.item = w.item AND w.ts BETWEEN b.ts AND b.ts + INTERVAL '10' SECOND WHERE w.id IS NULL"""
+        query = f"SELECT id, DATE_FORMAT(ts, 'mm') FROM {rows}"
         (directory / "job.sql").write_text(f"""
             CREATE TABLE bid ({columns}) WITH ({options["bid"]});
             CREATE TABLE win ({columns}) WITH ({options["win"]});
             CREATE TABLE results (id INT, mi STRING) PARTITIONED BY (mi) WITH ({format_options(sink)});
             CREATE TABLE messages (id INT, mi STRING) WITH ({options["messages"]});
+            CREATE VIEW unmatched AS SELECT b.id, b.ts FROM bid b LEFT JOIN win w
+            ON b.item = w.item AND w.ts BETWEEN b.ts AND b.ts + INTERVAL '10' SECOND WHERE w.id IS NULL;
             EXECUTE STATEMENT SET BEGIN INSERT INTO results {query}; INSERT INTO messages {query}; END;""")
 
     def get_time_ms(self, second):
@@ -152,6 +153,22 @@ def test_a_matched_row_behind_the_timer_of_its_key_holds_no_marker(kafka, driver
     job.raise_output_watermark(62)
     with RunningJob(tmp_path) as process:
         assert [marker["watermark"] for marker in job.wait_for_markers(process, 62)] == [job.get_time_ms(62)] * 2
+
+
+def test_the_marker_of_a_deduplicated_outer_join_follows_one_watermark_later(kafka, driver, tmp_path):
+    job = OuterJoinJob(
+        kafka,
+        driver,
+        tmp_path,
+        rows="""
+        (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS row_index FROM unmatched) WHERE row_index = 1""",
+    )
+    job.produce_trailing_bid()
+    for output_second, expected_watermark in ((62, -(2**63)), (85, job.get_time_ms(58.999)), (90, job.get_time_ms(85))):
+        job.raise_output_watermark(output_second)
+        with RunningJob(tmp_path) as process:
+            for marker in job.wait_for_markers(process, output_second):
+                assert expected_watermark <= marker["watermark"] < marker["output_watermark"]
 
 
 def test_the_gap_of_a_removed_outer_join_starts_before_its_unmatched_rows(kafka, driver, tmp_path):
