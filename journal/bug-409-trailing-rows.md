@@ -37,3 +37,5 @@ the punctual records, which uses no output watermark. `test_marker_promises.py` 
 | The resolver's bound | 3 |
 
 Without the limit, 1,500 schedules of `tests/cases` all passed, so the bug needed cases of its own. It is a planted bug on those.
+Those cases are also too small for many checkpoints to fall within a firing. With a reference operator that reports its input watermark, the marker check failed in none of
+1,500 of their schedules (6 had wrong rows), and in 2 of 100 of `every_operator`, which was added for that reason.
