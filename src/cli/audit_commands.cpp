@@ -87,7 +87,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
                               arguments.max_row_count,
                               arguments.sample_divisor,
                               !arguments.is_strict};
-  for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, options.query_indexes)) {
+  for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, plan.connectors, options.query_indexes)) {
     options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
   }
   if (arguments.selects_keyed_sinks) {

@@ -8,8 +8,6 @@
 #include <set>
 
 #include "cli/committed_files.h"
-#include "connectors/kafka/client/client_options.h"
-#include "connectors/kafka/client/kafka_client.h"
 #include "connectors/kafka/message_layout.h"
 #include "connectors/line_joiner.h"
 #include "connectors/sink_reader.h"
@@ -39,27 +37,10 @@ std::optional<std::string> FindNormalizedPath(const TableDefinition& table) {
   return location;
 }
 
-// Different values of 'properties.bootstrap.servers' can name one cluster. Blocks.
-bool HaveSameTopic(const TableDefinition& left, const TableDefinition& right) {
-  OptionReader left_options(left);
-  OptionReader right_options(right);
-  const std::optional<std::string> topic = left_options.FindString("topic");
-  if (!topic || topic != right_options.FindString("topic")) return false;
-  constexpr const char* kServersKey = "properties.bootstrap.servers";
-  if (left_options.FindString(kServersKey) == right_options.FindString(kServersKey)) return true;
-  const auto find_topic = [&](OptionReader& options) {
-    return KafkaClient(
-               std::make_shared<ConnectionContext>(ReadKafkaClientOptions(options, std::filesystem::current_path())))
-        .FindTopic(*topic);
-  };
-  const std::optional<TopicMetadata> left_topic = find_topic(left_options);
-  const std::optional<TopicMetadata> right_topic = find_topic(right_options);
-  return left_topic && right_topic && left_topic->id == right_topic->id && left_topic->id != TopicMetadata().id;
-}
-
 }  // namespace
 
-FlinkOutput::FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>& sinks) : path_(std::move(path)) {
+FlinkOutput::FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>& sinks, JobConnectors connectors)
+    : path_(std::move(path)), connectors_(std::move(connectors)) {
   if (!is_directory(path_)) {
     job_ = LoadJobFile(path_);
   } else if (!sinks.empty() &&
@@ -88,7 +69,8 @@ bool FlinkOutput::SharesDestination(const TableDefinition& sink) const {
   if (!job_) return false;
   const TableDefinition& flink_sink = GetSink(sink.name);
   const std::optional<std::string> path = FindNormalizedPath(sink);
-  return (path && path == FindNormalizedPath(flink_sink)) || HaveSameTopic(sink, flink_sink);
+  return (path && path == FindNormalizedPath(flink_sink)) ||
+         connectors_.sinks.at(sink.table_index)->GetReader().HasEquivalentUrl(FindConnector(sink)->GetReader());
 }
 
 RowScanner FlinkOutput::CreateScannerWithoutSink(const TableDefinition& sink) const {
@@ -109,11 +91,8 @@ RowScanner FlinkOutput::CreateScannerWithoutSink(const TableDefinition& sink) co
 std::string FlinkOutput::GetLocation(const TableDefinition& sink) const {
   std::string path = path_ / sink.name;
   if (job_) {
-    OptionReader options(GetSink(sink.name));
-    if (const std::optional<std::string> topic = options.FindString("topic")) {
-      return fmt::format("kafka://{}/{}", options.FindString("properties.bootstrap.servers").value_or(""), *topic);
-    }
-    path = options.FindString("path").value_or(path);
+    if (std::optional<std::string> url = FindConnector(sink)->GetReader().GetUrl()) return *std::move(url);
+    path = OptionReader(GetSink(sink.name)).FindString("path").value_or(path);
   }
   return NormalizeLocation(path);
 }
@@ -138,12 +117,13 @@ RowScanner CreateSinkScanner(const JobConnectors& connectors, const TableDefinit
   };
 }
 
-std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const std::vector<int>& query_indexes) {
+std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const JobConnectors& connectors,
+                                        const std::vector<int>& query_indexes) {
   std::vector<TablePtr> sinks;
   for (const int query_index : query_indexes) {
     const TablePtr& sink = plan.queries[query_index].sink;
-    const std::string& connector = sink->options.at("connector").value;
-    if (connector != "print" && connector != "blackhole" && std::ranges::count(sinks, sink) == 0) sinks.push_back(sink);
+    const bool keeps_rows = connectors.sinks.at(sink->table_index)->GetProperties().keeps_rows;
+    if (keeps_rows && std::ranges::count(sinks, sink) == 0) sinks.push_back(sink);
   }
   return sinks;
 }

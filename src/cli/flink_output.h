@@ -14,7 +14,7 @@ namespace lockstep {
 class FlinkOutput {
  public:
   // A directory must have the subdirectory of at least one of `sinks`.
-  FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>& sinks);
+  FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>& sinks, JobConnectors connectors);
 
   RowScanner CreateScanner(const TableDefinition& sink) const;
 
@@ -37,6 +37,7 @@ class FlinkOutput {
   const TableDefinition& GetSink(const std::string& name) const;
 
   std::filesystem::path path_;
+  JobConnectors connectors_;  // Of the Lockstep job.
   std::optional<JobFile> job_;
 };
 
@@ -46,7 +47,8 @@ std::string NormalizeLocation(const std::string& location);
 RowScanner CreateSinkScanner(const JobConnectors& connectors, const TableDefinition& sink);
 
 // Returns the distinct sinks of the queries, except those that keep no rows.
-std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const std::vector<int>& query_indexes);
+std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const JobConnectors& connectors,
+                                        const std::vector<int>& query_indexes);
 
 // Returns milliseconds, or nothing for an empty `text`. Throws PlanError.
 std::optional<int64_t> ParseLocalTime(const char* option_name, const std::string& text);

@@ -145,8 +145,8 @@ class Reconciliation {
   bool Run() {
     std::vector<int> query_indexes = arguments_.queries.SelectFrom(plan_.logical_plan);
     std::erase_if(query_indexes, [&](int index) { return !FormsSessions(*plan_.logical_plan.queries[index].root); });
-    const std::vector<TablePtr> sinks = ListReadableSinks(plan_.logical_plan, query_indexes);
-    const FlinkOutput flink(arguments_.flink_path, sinks);
+    const std::vector<TablePtr> sinks = ListReadableSinks(plan_.logical_plan, plan_.connectors, query_indexes);
+    const FlinkOutput flink(arguments_.flink_path, sinks, plan_.connectors);
     const FlinkOutputDecisions decisions{
         FindLoggedLocations("--keep-flink-output", arguments_.decisions.kept_locations, sinks),
         FindLoggedLocations("--discard-flink-output", arguments_.decisions.discarded_locations, sinks)};

@@ -134,8 +134,9 @@ class ShadowDiff {
   }
 
   bool Run(const std::filesystem::path& flink_path) {
-    const std::vector<TablePtr> sinks = ListReadableSinks(job_.plan, options_.queries.SelectFrom(job_.plan));
-    const FlinkOutput flink(flink_path, sinks);
+    const std::vector<TablePtr> sinks =
+        ListReadableSinks(job_.plan, job_.connectors, options_.queries.SelectFrom(job_.plan));
+    const FlinkOutput flink(flink_path, sinks, job_.connectors);
     for (const TablePtr& sink : sinks) {
       if (flink.SharesDestination(*sink)) {
         throw PlanError("sink `{}` has the same path or topic in both jobs, so it would be compared with itself",

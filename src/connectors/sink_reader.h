@@ -77,6 +77,12 @@ class SinkReader {
   // Returns the ClaimedDestination::id of a claimed destination whose location has several spellings.
   virtual std::optional<uint64_t> ReadDestinationId() const { return std::nullopt; }
 
+  // For a destination without a path: returns a URL that names it. Performs no I/O.
+  virtual std::optional<std::string> GetUrl() const { return std::nullopt; }
+
+  // Whether both have a URL, and those name one destination. A connector overrides it if different URLs can.
+  virtual bool HasEquivalentUrl(const SinkReader& other) const { return GetUrl() && GetUrl() == other.GetUrl(); }
+
   // Returns the key of an option that had another value for the last published rows, if they show one.
   virtual std::optional<std::string> FindChangedOption() const { return std::nullopt; }
 

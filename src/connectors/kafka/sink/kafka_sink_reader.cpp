@@ -59,7 +59,27 @@ class KafkaSinkReader final : public SinkReader {
     });
   }
 
+  std::optional<std::string> GetUrl() const override {
+    return fmt::format("kafka://{}/{}", OptionReader(*table_).FindString("properties.bootstrap.servers").value_or(""),
+                       options_->topic);
+  }
+
+  // Different bootstrap servers can belong to one cluster.
+  bool HasEquivalentUrl(const SinkReader& other) const override {
+    const auto* other_topic = dynamic_cast<const KafkaSinkReader*>(&other);
+    if (other_topic == nullptr || other_topic->options_->topic != options_->topic) return false;
+    if (GetUrl() == other.GetUrl()) return true;
+    const TopicId id = ReadTopicId();
+    return id != TopicId() && id == other_topic->ReadTopicId();
+  }
+
  private:
+  // Returns the default value if the topic does not exist or has no id.
+  TopicId ReadTopicId() const {
+    const std::optional<TopicMetadata> topic = KafkaClient(options_->connection_context).FindTopic(options_->topic);
+    return topic ? topic->id : TopicId();
+  }
+
   std::vector<KafkaPartition> ListOutputPartitions() const {
     KafkaClient client(options_->connection_context);
     const std::optional<TopicMetadata> topic = client.FindTopic(options_->topic);
