@@ -404,7 +404,8 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
         query.rows.Scan([&](std::string_view row) {
           if (is_selected == nullptr) return consume_in_scope(row);
           const std::vector<bool>& flags = query.*is_selected;
-          if (row_index < flags.size() && flags[row_index++]) consume_in_scope(row);
+          if (row_index < flags.size() && flags[row_index]) consume_in_scope(row);
+          ++row_index;
         });
       }
     };
