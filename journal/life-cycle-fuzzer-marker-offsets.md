@@ -10,3 +10,6 @@ only the previous read is too weak: a row that is written after a marker and sta
 was written between the listing of the high watermarks and the read of the rows, and which the old check missed. File sinks are judged as before.
 
 **Test.** `test_life_cycle_checker_judges_a_hidden_row_by_its_offset` hides a row for two reads, once before and once after the marker.
+30 sequences passed with the new check.
+
+**Not traced.** Seed 17994515013 gave such a report with release 0.3.0. A seed does not fix the timing, and three runs with that release's binary and fuzzer gave none.
