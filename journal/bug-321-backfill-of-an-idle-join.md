@@ -11,7 +11,7 @@ matches it. Both exit with 0, and `verify` accepts the live job. If the idle top
 **Cause.** A bounded table ends after its last record and its last override, here `idle`. Its watermark then becomes the maximum, and its aggregate fires before the join
 has passed that window. While joins waited for idle tables, an early end changed no row.
 
-**Fix.** That commit is undone, so a window join waits for an idle table again, and bug 85 is open.
+**Fix.** That commit is undone, so a window join waits for an idle table again. The [later fix of bug 85](bug-085-idle-table-stalls-join.md) defers the ends in the exported overrides.
 
 **Not built.** Deferring the end of an idle table until the other tables of its joins have ended. The engine and the reference each decide a table's end from that table alone,
 and a table can become idle and end in one step. The new rule would also have to be checkpointed.

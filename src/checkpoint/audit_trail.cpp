@@ -133,7 +133,7 @@ std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::stri
       throw JobError("the overrides of job {} are corrupt", job_id);
     }
     for (const proto::Override& entry : list.overrides()) {
-      if (entry.kind() > static_cast<uint32_t>(Kind::kAcceptWatermark)) {
+      if (entry.kind() > static_cast<uint32_t>(Kind::kPropagateIdleness)) {
         throw JobError("job {} has an override of the unknown kind {}", job_id, entry.kind());
       }
       for (const uint32_t scope : history.FindCurrentScopes(entry)) {

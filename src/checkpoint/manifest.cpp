@@ -25,7 +25,12 @@ AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
                     table.delayed_step(),
                     table.recorded_delayed_step(),
                     table.next_step_number()};
+  progress.table->propagates_idleness = table.propagates_idleness();
   for (const auto& followed : table.followed_watermarks()) {
+    if (followed.operator_hash() != 0) {
+      progress.table->operator_floors.emplace(followed.operator_hash(), followed.watermark());
+      continue;
+    }
     progress.table->followed_watermarks.emplace(
         std::vector(followed.table_indexes().begin(), followed.table_indexes().end()), followed.watermark());
   }
@@ -50,6 +55,12 @@ void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress&
   for (const auto& [table_indexes, watermark] : progress.table->followed_watermarks) {
     auto& followed = *table.add_followed_watermarks();
     followed.mutable_table_indexes()->Assign(table_indexes.begin(), table_indexes.end());
+    followed.set_watermark(watermark);
+  }
+  table.set_propagates_idleness(progress.table->propagates_idleness);
+  for (const auto& [operator_hash, watermark] : progress.table->operator_floors) {
+    auto& followed = *table.add_followed_watermarks();
+    followed.set_operator_hash(operator_hash);
     followed.set_watermark(watermark);
   }
 }

@@ -11,9 +11,6 @@
 namespace lockstep {
 namespace {
 
-constexpr int kScanIndexColumn = 2;
-constexpr int kScanWatermarkColumn = 3;
-
 class BoundaryRowFilter final : public Transform {
  public:
   explicit BoundaryRowFilter(bool keeps_boundary_rows) : keeps_boundary_rows_(keeps_boundary_rows) {}
@@ -34,14 +31,16 @@ class BoundaryRowFilter final : public Transform {
 // Receives a row only after the watermark change that fired it.
 class ConsumerWatermarkOperator final : public Operator {
  public:
-  explicit ConsumerWatermarkOperator(ScanRange scans)
-      : scans_(scans), scan_watermarks_(scans.scan_count, kMinWatermark) {}
+  ConsumerWatermarkOperator(std::vector<WatermarkNode> nodes, size_t deduplication_index)
+      : tree_(std::move(nodes)), deduplication_index_(deduplication_index) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     const Batch& changes = inputs[1];
     for (size_t row = 0; row < changes.row_count; ++row) {
-      RaiseScanWatermark(changes.columns[kScanIndexColumn]->data<int64_t>()[row],
-                         changes.columns[kScanWatermarkColumn]->data<int64_t>()[row]);
+      const int64_t time = tree_.GetWatermark(deduplication_index_);
+      const bool is_consumer_behind = tree_.GetWatermark(tree_.root_index()) < time;
+      tree_.ApplyChange(changes, row);
+      if (is_consumer_behind && tree_.GetWatermark(deduplication_index_) > time) early_times_.push_back(time);
     }
     if (inputs[0].row_count != 0) output.Emit(0, AssignWatermarks(inputs[0]));
   }
@@ -56,14 +55,13 @@ class ConsumerWatermarkOperator final : public Operator {
 
   void Snapshot(StateWriter& writer) override {
     std::string header;
-    for (const int64_t watermark : scan_watermarks_) ByteWriter(header).Write(watermark);
+    tree_.WriteFloors(ByteWriter(header));
     const std::vector times(early_times_.begin(), early_times_.end());
     writer.Add(0, {std::move(header), {times.size(), {MakeBigIntColumn(times)}}});
   }
 
   void Restore(const StateBlock& block) override {
-    ByteReader header(block.header);
-    for (int64_t& watermark : scan_watermarks_) watermark = header.Read<int64_t>();
+    tree_.ReadFloors(ByteReader(block.header));
     for (size_t row = 0; row < block.rows.row_count; ++row) {
       early_times_.push_back(block.rows.columns.front()->data<int64_t>()[row]);
     }
@@ -73,18 +71,6 @@ class ConsumerWatermarkOperator final : public Operator {
 
  private:
   bool IsEarly(int64_t time) const { return std::ranges::binary_search(early_times_, time); }
-
-  int64_t GetDeduplicationWatermark() const {
-    return std::ranges::min(std::span(scan_watermarks_).subspan(scans_.begin, scans_.end - scans_.begin));
-  }
-
-  // Each attempt begins by repeating the restored watermarks.
-  void RaiseScanWatermark(int64_t scan_index, int64_t watermark) {
-    const int64_t time = GetDeduplicationWatermark();
-    const bool is_consumer_behind = std::ranges::min(scan_watermarks_) < time;
-    scan_watermarks_.at(scan_index) = std::max(scan_watermarks_.at(scan_index), watermark);
-    if (is_consumer_behind && GetDeduplicationWatermark() > time) early_times_.push_back(time);
-  }
 
   Batch AssignWatermarks(Batch rows) const {
     const int64_t* times = rows.order.watermarks->data<int64_t>();
@@ -101,8 +87,8 @@ class ConsumerWatermarkOperator final : public Operator {
     return rows;
   }
 
-  const ScanRange scans_;
-  std::vector<int64_t> scan_watermarks_;
+  WatermarkTree tree_;
+  const size_t deduplication_index_;
   // The watermarks that the deduplication passed while its consumer was behind them, in ascending order.
   std::deque<int64_t> early_times_;
 };
@@ -113,8 +99,9 @@ std::shared_ptr<const Transform> CreateBoundaryRowFilter(bool keeps_boundary_row
   return std::make_shared<BoundaryRowFilter>(keeps_boundary_rows);
 }
 
-std::unique_ptr<Operator> CreateConsumerWatermarkOperator(ScanRange scans) {
-  return CreateReorderingOperator(std::make_unique<ConsumerWatermarkOperator>(scans), {{}, {}},
+std::unique_ptr<Operator> CreateConsumerWatermarkOperator(const std::vector<WatermarkNode>& nodes,
+                                                          size_t deduplication_index) {
+  return CreateReorderingOperator(std::make_unique<ConsumerWatermarkOperator>(nodes, deduplication_index), {{}, {}},
                                   /*keeps_sort_keys=*/true);
 }
 

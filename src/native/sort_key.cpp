@@ -96,4 +96,11 @@ void ReplaceTimes(int64_t fire_time, int64_t window_end, std::string& sort_key) 
   sort_key.replace(0, times.size(), times);
 }
 
+std::string DelaySortKey(std::string_view sort_key, int64_t fire_time) {
+  std::string delayed_key;
+  AppendElement(fire_time, delayed_key);
+  AppendElement(int64_t{INT64_MIN}, delayed_key);
+  return delayed_key += sort_key;
+}
+
 }  // namespace lockstep

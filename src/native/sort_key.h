@@ -24,4 +24,7 @@ int64_t DecodeFireTime(std::string_view sort_key);
 int64_t DecodeWindowEnd(std::string_view sort_key);
 void ReplaceTimes(int64_t fire_time, int64_t window_end, std::string& sort_key);
 
+// Returns a key that precedes the others of `fire_time`. The keys that are delayed to one time keep their order.
+std::string DelaySortKey(std::string_view sort_key, int64_t fire_time);
+
 }  // namespace lockstep

@@ -14,12 +14,6 @@ constexpr int kWindowColumnCount = 3;
 
 int GetColumnCount(const LogicalNode& node) { return static_cast<int>(node.schema.size()); }
 
-const WindowSpec* FindWindowSpec(const LogicalNode& node) {
-  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) return &assign->window;
-  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation)) return &aggregate->window.spec;
-  return nullptr;
-}
-
 // Whether no two output rows agree in all of `columns`. False if that is unknown.
 bool IsUniqueKey(const LogicalNode& node, const std::set<int>& columns) {
   const auto contains_all = [&](const std::vector<int>& key) {
@@ -56,14 +50,9 @@ bool HasTotalOrder(const LogicalNode& node, const WindowTopNNode& top_n) {
   return equal_columns.size() == input.schema.size() || IsUniqueKey(input, equal_columns);
 }
 
-bool HasStatefulNode(const LogicalNode& root) {
-  return IsStateful(root) ||
-         std::ranges::any_of(root.inputs, [](const auto& input) { return HasStatefulNode(*input); });
-}
-
 // `is_buffered` says that the rows wait for their window's timer above `node`, which only that window's columns track.
 bool TracksTimer(const LogicalNode& node, int column, bool is_buffered) {
-  if (!is_buffered && !HasStatefulNode(node)) return true;  // The rows of a table carry their own watermarks.
+  if (!is_buffered && !ContainsStatefulNode(node)) return true;  // The rows of a table carry their own watermarks.
   if (node.inputs.empty()) return false;
   const LogicalNode& input = *node.inputs.front();
   if (const auto* calc = std::get_if<CalcNode>(&node.operation)) {
@@ -95,22 +84,6 @@ bool TracksTimer(const LogicalNode& node, int column, bool is_buffered) {
 
 }  // namespace
 
-bool IsStateful(const LogicalNode& node) {
-  if (HasOperation<WindowAssignNode>(node)) return IsSessionNode(node);
-  return !HasOperation<ScanNode>(node) && !HasOperation<CalcNode>(node) && !HasOperation<UnionNode>(node) &&
-         !HasOperation<UnnestNode>(node);
-}
-
-bool IsSessionNode(const LogicalNode& node) {
-  const WindowSpec* spec = FindWindowSpec(node);
-  return spec != nullptr && spec->kind == WindowKind::kSession && FindAttachedWindow(node, 0) == nullptr;
-}
-
-bool EmitsLateTimerRows(const LogicalNode& node) {
-  const auto* over = std::get_if<OverAggregateNode>(&node.operation);
-  return over != nullptr ? over->frame.preceding.has_value() : HasOperation<DeduplicateNode>(node);
-}
-
 bool HasTrailingRows(const LogicalNode& node) {
   const auto* join = std::get_if<IntervalJoinNode>(&node.operation);
   if (join != nullptr && join->condition.type != JoinType::kInner) return true;
@@ -130,24 +103,6 @@ std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index) {
         }
       },
       node.operation);
-}
-
-const AttachedWindow* FindAttachedWindow(const LogicalNode& node, size_t input_index) {
-  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation)) {
-    return aggregate->time_column < 0 ? &aggregate->window : nullptr;
-  }
-  if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) return &top_n->window;
-  if (const auto* deduplicate = std::get_if<WindowDeduplicateNode>(&node.operation)) return &deduplicate->window;
-  const auto* join = std::get_if<WindowJoinNode>(&node.operation);
-  if (join == nullptr) return nullptr;
-  return input_index == kLeftSide ? &join->left_window : &join->right_window;
-}
-
-std::vector<const LogicalNode*> CollectScans(const LogicalNode& root) {
-  if (HasOperation<ScanNode>(root)) return {&root};
-  std::vector<const LogicalNode*> scans;
-  for (const LogicalNodePtr& input : root.inputs) std::ranges::copy(CollectScans(*input), std::back_inserter(scans));
-  return scans;
 }
 
 std::string DescribeNodeOrderSensitivity(const LogicalNode& node) {
@@ -179,11 +134,6 @@ bool ReadsTimerTime(const LogicalNode& node, size_t input_index) {
         return false;
       },
       node.operation);
-}
-
-bool ContainsStatefulNode(const LogicalNode& node) {
-  return IsStateful(node) ||
-         std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return ContainsStatefulNode(*input); });
 }
 
 bool HasLocalWindow(const LogicalNode& root) {

@@ -9,6 +9,7 @@
 #include "physical/operator_steps.h"
 #include "physical/serial_subtree.h"
 #include "plan/fire_time_order.h"
+#include "plan/idle_inputs.h"
 
 namespace lockstep {
 namespace {
@@ -150,6 +151,18 @@ void RequireConsumerWatermarks(ReplacedNode& node, size_t scan_count) {
   }
 }
 
+// Marks the stateful nodes next below `node` that read only `skippable_tables`.
+void MarkSkippableInputs(ReplacedNode& node, const std::set<int>& skippable_tables) {
+  for (ReplacedNode& input : node.inputs) {
+    if (!IsStateful(*input.logical)) {
+      MarkSkippableInputs(input, skippable_tables);
+      continue;
+    }
+    input.is_skippable = std::ranges::all_of(ListScannedTables(*input.logical),
+                                             [&](const auto& table) { return skippable_tables.contains(table.first); });
+  }
+}
+
 std::string FindSerialReason(const ReplacedNode& node) {
   const StreamProperties united = UniteProperties(node.inputs);
   if (IsSerialJoin(*node.logical)) {
@@ -272,6 +285,10 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
     node.subtree_signature = options.signature_scheme->identify_subtree(*root, start_checkpoint_id);
     node.needs_ordered_input = !DescribeNodeOrderSensitivity(*root).empty();
     ReplaceStatefulNode(node);
+    if (scan_mode == ScanMode::kAppend && !options.skippable_tables.empty() &&
+        GetIdleInputRule(*root) == IdleInputRule::kSkip) {
+      MarkSkippableInputs(node, options.skippable_tables);
+    }
   } else {
     DeriveStatelessProperties(node);
   }

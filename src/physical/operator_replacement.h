@@ -51,6 +51,8 @@ struct ReplacedNode {
   bool needs_exact_watermarks = false;
   // Its rows can be late, and other inputs of their consumer can be behind (native/consumer_watermark.h).
   bool needs_consumer_watermark = false;
+  // Its consumer does not wait for it while its tables are idle (native/idle_input_operator.h).
+  bool is_skippable = false;
   // For kReferenceSubtree: its stateless nodes and interval joins are native (physical/serial_subtree.h).
   bool has_native_stages = false;
   // The greatest number of operators between the scans and the node's output.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "native/consumer_watermark.h"
+#include "native/idle_input_operator.h"
 #include "native/timestamp_truncation.h"
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
@@ -15,6 +16,7 @@
 #include "physical/row_operator_adapter.h"
 #include "physical/sink_order.h"
 #include "physical/stream_union.h"
+#include "physical/watermark_nodes.h"
 #include "physical/window_order.h"
 #include "plan/failing_result_policy.h"
 #include "plan/result_bounds.h"
@@ -27,6 +29,7 @@ struct SharedOperator {
   ReplacedNode node;
   std::multiset<int> query_indexes;  // One element for each use, so that late rows are counted as without sharing.
   StreamId output;
+  std::map<size_t, int> idle_input_node_indexes;  // By the index of the producer.
 };
 
 // Aggregates that read the same streams.
@@ -77,7 +80,9 @@ class PhysicalPlanner {
       max_depth = std::max(max_depth, root.depth);
     }
     for (int depth = 1; depth <= max_depth; ++depth) PlanOperators(depth);
+    for (const SharedOperator* shared : ordered_operators_) AssignIdleInputStateIds(*shared);
     operator_scans_.clear();
+    watermark_nodes_.clear();
     for (int index = 0; index < std::ssize(roots); ++index) {
       const Sink& connector = *plan_.connectors.sinks.at(plan_.logical_plan.queries[index].sink->table_index);
       unordered_nodes_ = FindUnorderedNodes(plan_.logical_plan.queries[index]);
@@ -101,7 +106,7 @@ class PhysicalPlanner {
       shared.node = node;
       ordered_operators_.push_back(&shared);
     }
-    shared.node.needs_ordered_output |= node.needs_ordered_output;
+    shared.node.needs_ordered_output |= node.needs_ordered_output || node.is_skippable;
     shared.node.feeds_state |= feeds_state;
     shared.query_indexes.insert(query_index);
   }
@@ -113,7 +118,8 @@ class PhysicalPlanner {
       if (node.depth != depth) continue;
       operator_scans_ = IsAppendOrder(node) ? ListScanWatermarks(*node.logical) : std::vector<ScanWatermark>();
       operator_identity_ = GetOperatorIdentity(node);
-      planned_scan_count_ = 0;
+      watermark_nodes_ = operator_scans_.empty() ? std::vector<WatermarkNode>() : ListWatermarkNodes(*node.logical);
+      producers_.clear();
       if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
         AddAggregateRequest(*shared, groups);
         continue;
@@ -149,6 +155,7 @@ class PhysicalPlanner {
   OperatorStreams PlanOperatorStreams(const ReplacedNode& node) {
     OperatorStreams streams{.is_append_order = IsAppendOrder(node)};
     for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
+    AddIdleInputOperators(node, streams);
     if (!IsSerialOperator(node)) return streams;
     for (const LogicalNode* scan : CollectScans(*node.logical)) {
       const StreamView view = PlanScan(*scan, node, true);
@@ -157,6 +164,61 @@ class PhysicalPlanner {
       if (node.mode == ExecutionMode::kReferenceSubtree) streams.inputs.push_back({builder_.Materialize(view)});
     }
     return streams;
+  }
+
+  // Replaces the streams of each skippable producer of `node` by the output of one operator.
+  void AddIdleInputOperators(const ReplacedNode& node, OperatorStreams& streams) {
+    size_t producer_index = 0;
+    for (size_t input_index = 0; input_index < streams.inputs.size(); ++input_index) {
+      std::vector<StreamId>& input = streams.inputs[input_index];
+      for (auto begin = input.begin(); begin != input.end(); ++producer_index) {
+        const ReplacedNode& producer = *producers_.at(producer_index);
+        const auto end = begin + (producer.needs_consumer_watermark ? 2 : 1);
+        if (producer.is_skippable) *begin = AddIdleInputOperator(node, input_index, producer_index, {begin, end});
+        begin = producer.is_skippable ? input.erase(begin + 1, end) : end;
+      }
+    }
+  }
+
+  StreamId AddIdleInputOperator(const ReplacedNode& node, size_t input_index, size_t producer_index,
+                                std::vector<StreamId> rows) {
+    const auto* aggregate = std::get_if<WindowAggregateNode>(&node.logical->operation);
+    const AttachedWindow* window =
+        aggregate != nullptr ? &aggregate->window : FindAttachedWindow(*node.logical, input_index);
+    const int time_column = aggregate != nullptr ? aggregate->time_column : -1;
+    LOCKSTEP_CHECK(window != nullptr && (time_column < 0 || window->spec.kind == WindowKind::kTumble) &&
+                       producers_[producer_index]->output.origin == RowOrigin::kTimers,
+                   "{} cannot skip its producer {} outside a serial subtree", DescribeNode(*node.logical),
+                   producer_index);
+    const IdleInput input{watermark_nodes_, watermark_nodes_.back().input_indexes.at(producer_index), *window,
+                          time_column};
+    SharedOperator& consumer = operators_.at({operator_identity_, node.scan_mode});
+    OperatorStep step{
+        .inputs = {{.streams = std::move(rows)}, {.streams = {PlanWatermarkChanges(node)}, .is_ordered = true}},
+        .distribution = Distribution::kSingle,
+        .query_indexes = {{consumer.query_indexes.begin(), consumer.query_indexes.end()}},
+        .create_operator = [input](const OperatorContext&) { return CreateIdleInputOperator(input); }};
+    consumer.idle_input_node_indexes[producer_index] = static_cast<int>(plan_.nodes.size());
+    plan_.nodes.push_back({"Skip the input while its tables are idle", std::move(step)});
+    return {static_cast<int>(plan_.nodes.size()) - 1};
+  }
+
+  // They derive from the consumer's StateName, so an edit that keeps its state also keeps the rows that wait before it.
+  void AssignIdleInputStateIds(const SharedOperator& consumer) {
+    for (const auto& [producer_index, node_index] : consumer.idle_input_node_indexes) {
+      StreamId output = consumer.output;
+      while (const auto* transform = std::get_if<TransformStep>(&plan_.nodes[output.node_index].step))
+        output = transform->input;
+      const StateName& name =
+          std::get<OperatorStep>(plan_.nodes[output.node_index].step).state_names.at(output.output_index);
+      std::get<OperatorStep>(plan_.nodes[node_index].step).state_id =
+          ComputeStateId(fmt::format("idle producer {} of {} {}", producer_index, name.state_id, name.member_id));
+    }
+  }
+
+  // Returns the SourceStep::kWatermarkOutput of the operator that is being planned, which is `node` or above it.
+  StreamId PlanWatermarkChanges(const ReplacedNode& node) {
+    return {PlanScan(*CollectScans(*node.logical).front(), node, true).stream.node_index, SourceStep::kWatermarkOutput};
   }
 
   void AddAggregateRequest(SharedOperator& shared, std::vector<AggregateGroup>& groups) {
@@ -170,7 +232,9 @@ class PhysicalPlanner {
     const StreamView view = is_hoisted ? views.front() : CreateStreamView({}, source.signature, source.logical->schema);
     AggregateSettings settings = AggregateSettings::Draw(options_.seed);
     settings.checkpoint_interval_ms = options_.checkpoint_interval_ms;
-    const AggregateInput input{.streams = is_hoisted ? std::vector{view.stream} : MaterializeViews(views),
+    OperatorStreams streams{.inputs = {is_hoisted ? std::vector{view.stream} : MaterializeViews(views)}};
+    AddIdleInputOperators(node, streams);
+    const AggregateInput input{.streams = streams.inputs.front(),
                                .has_order_keys = source.output.HasOrderKeys(),
                                .signature = view.signature,
                                .needs_reordering = node.needs_reordering,
@@ -196,11 +260,9 @@ class PhysicalPlanner {
   // Returns the views whose union is the node's output. `feeds_state` says whether a stateful node is above it.
   std::vector<StreamView> PlanViews(const ReplacedNode& node, bool feeds_state, bool needs_window_time = true) {
     const LogicalNode& logical = *node.logical;
+    if (IsStateful(logical) || HasOperation<ScanNode>(logical)) producers_.push_back(&node);
     if (IsStateful(logical)) return PlanOperatorViews(node);
-    if (HasOperation<ScanNode>(logical)) {
-      ++planned_scan_count_;
-      return {PlanScan(logical, node, feeds_state)};
-    }
+    if (HasOperation<ScanNode>(logical)) return {PlanScan(logical, node, feeds_state)};
 
     std::vector<StreamView> views;
     const auto* calc = node.mode == ExecutionMode::kNative ? std::get_if<CalcNode>(&logical.operation) : nullptr;
@@ -231,9 +293,6 @@ class PhysicalPlanner {
       return CreateStreamView(stream, node.signature, node.logical->schema);
     };
     const StreamId output = operators_.at({GetOperatorIdentity(node), node.scan_mode}).output;
-    const std::vector<const LogicalNode*> scans = CollectScans(*node.logical);
-    const ScanRange range{planned_scan_count_, planned_scan_count_ + scans.size(), operator_scans_.size()};
-    planned_scan_count_ = range.end;
     if (const auto unordered = unordered_nodes_.find(node.logical.get()); unordered != unordered_nodes_.end()) {
       return {create_view(AddOrderingOperator(*node.logical, output, unordered->second, node.scan_mode, plan_.nodes))};
     }
@@ -245,13 +304,20 @@ class PhysicalPlanner {
     };
     const StreamId other_rows = add_filter(false, "Keep the rows ahead of their watermark");
     const StreamId boundary_rows = add_filter(true, "Keep the rows at their watermark");
-    const StreamId changes{PlanScan(*scans.front(), node, true).stream.node_index, SourceStep::kWatermarkOutput};
+    const StreamId changes = PlanWatermarkChanges(node);
+    const size_t producer_index = producers_.size() - 1;
+    size_t scan_index = 0;
+    for (const ReplacedNode* producer : std::span(producers_).first(producer_index)) {
+      scan_index += CollectScans(*producer->logical).size();
+    }
     OperatorStep step{
         .inputs = {{.streams = {boundary_rows}}, {.streams = {changes}, .is_ordered = true}},
         .distribution = Distribution::kSingle,
-        .state_id = ComputeStateId(fmt::format("watermark at scan {} of {}", range.begin, operator_identity_)),
+        .state_id = ComputeStateId(fmt::format("watermark at scan {} of {}", scan_index, operator_identity_)),
         .query_indexes = {{}},
-        .create_operator = [range](const OperatorContext&) { return CreateConsumerWatermarkOperator(range); }};
+        .create_operator = [nodes = watermark_nodes_, producer_index](const OperatorContext&) {
+          return CreateConsumerWatermarkOperator(nodes, nodes.back().input_indexes.at(producer_index));
+        }};
     plan_.nodes.push_back({"Assign the consumer's watermark", std::move(step)});
     return {create_view(other_rows), create_view({static_cast<int>(plan_.nodes.size()) - 1})};
   }
@@ -275,9 +341,13 @@ class PhysicalPlanner {
     const LogicalNode rows{.operation = ScanNode{std::get<ScanNode>(node.operation).table}};
     const int table_index = std::get<ScanNode>(node.operation).table->table_index;
     const bool is_ordered = feeds_state || plan_.connectors.sources.at(table_index)->IsBounded();
+    const bool has_floors = feeds_state && std::ranges::any_of(operator_scans_, [&](const ScanWatermark& scan) {
+                              return options_.skippable_tables.contains(scan.table_index);
+                            });
     return builder_.AddScan(node, options_.signature_scheme->identify_node(rows, query_node.start_checkpoint_id),
                             pipelines_.GetPipelineIndex(table_index, query_node.scan_mode, is_ordered), is_ordered,
-                            feeds_state ? operator_scans_ : std::vector<ScanWatermark>());
+                            feeds_state ? operator_scans_ : std::vector<ScanWatermark>(),
+                            has_floors ? watermark_nodes_ : std::vector<WatermarkNode>());
   }
 
   std::vector<StreamId> MaterializeViews(const std::vector<StreamView>& views) {
@@ -300,7 +370,8 @@ class PhysicalPlanner {
   // Of the operator that is being planned.
   std::string operator_identity_;
   std::vector<ScanWatermark> operator_scans_;  // SourceStep::scans.
-  size_t planned_scan_count_ = 0;
+  std::vector<WatermarkNode> watermark_nodes_;
+  std::vector<const ReplacedNode*> producers_;  // The scans and stateful nodes next below it that have been planned.
 };
 
 // Assigned names can demand one operator for aggregates that no longer have the same input or keys.
@@ -337,11 +408,15 @@ PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connecto
 
 std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const PhysicalPlan> plan,
                                                           std::vector<int> partition_counts,
-                                                          std::set<uint32_t> separate_scopes) {
+                                                          std::set<uint32_t> separate_scopes,
+                                                          std::set<int> propagating_tables) {
+  std::set<int> skippable_tables = ListSkippableTables(*plan, std::move(propagating_tables));
   const auto is_small = [&](const auto& source) { return partition_counts.at(source.first) <= 1; };
-  if (separate_scopes.empty() && std::ranges::none_of(plan->connectors.sources, is_small)) return plan;
+  if (separate_scopes.empty() && skippable_tables.empty() && std::ranges::none_of(plan->connectors.sources, is_small))
+    return plan;
   PlannerOptions options = plan->options;
   options.partition_counts = std::move(partition_counts);
+  options.skippable_tables = std::move(skippable_tables);
   options.separate_scopes = std::move(separate_scopes);
   auto adapted_plan = std::make_shared<PhysicalPlan>(CreatePhysicalPlan(plan->logical_plan, plan->connectors, options));
   adapted_plan->replayed_overrides = plan->replayed_overrides;

@@ -11,6 +11,7 @@
 #include "common/buffer_manager.h"
 #include "connectors/connector.h"
 #include "native/operator.h"
+#include "native/watermark_tree.h"
 #include "physical/signature_scheme.h"
 #include "physical/state_id.h"
 #include "plan/logical_plan.h"
@@ -44,6 +45,7 @@ struct SourceStep {
   // that of its last row; for an empty partition it has partition id -1 in its order key. Computed only if consumed.
   // In append order: one row for each change of a scan's watermark, with the columns (id of its table's partition 0,
   // least watermark of that table's scans, index in `scans` or -1 for all scans of the table, the scan's watermark).
+  // A change of an operator's floor has its index in `watermark_nodes`, and the table of the first scan.
   static constexpr int kWatermarkOutput = 1;
 
   TablePtr table;
@@ -56,6 +58,7 @@ struct SourceStep {
   // itself. It repeats the rows of the pipeline's step without `scans`, with the least watermark of these scans.
   std::vector<ScanWatermark> scans;
   Subfields subfields;  // Of the table's stored row. The other parts of `fields` need not be decoded.
+  std::vector<WatermarkNode> watermark_nodes;  // Of the operator of `scans`, if it reads a skippable table.
 };
 
 // Runs in the task that produced its input.
@@ -152,6 +155,7 @@ struct PlannerOptions {
   int64_t checkpoint_interval_ms = 10'000;  // It shapes only operators without state.
   std::vector<int> partition_counts;        // By table index, or empty if they are not known yet.
   std::set<uint32_t> separate_scopes;       // The queries of each of these scopes have a ScanMode of their own.
+  std::set<int> skippable_tables;           // See ListSkippableTables.
 };
 
 // The same job and options give the same plan on every node.
@@ -171,10 +175,11 @@ struct PhysicalPlan {
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options);
 
 // Returns the plan that an engine runs, in which the queries that read a single partition, and those of each of
-// `separate_scopes`, have their own ScanMode.
+// `separate_scopes`, have their own ScanMode. The idleness of `propagating_tables` propagates already.
 std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const PhysicalPlan> plan,
                                                           std::vector<int> partition_counts,
-                                                          std::set<uint32_t> separate_scopes);
+                                                          std::set<uint32_t> separate_scopes,
+                                                          std::set<int> propagating_tables);
 
 // The text of `lockstep explain`.
 std::string ExplainPlan(const PhysicalPlan& plan);

@@ -16,6 +16,11 @@ class SerialSubtree final : public SerialComputation {
   SerialSubtree(const LogicalNodePtr& root, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages)
       : step_cost_(has_native_stages && HasOnlyNativeStages(*root) ? 0 : 1) {
     AddNode(root, has_native_stages, pages);
+    for (Node& node : nodes_) {
+      if (!IsStateful(*node.logical)) continue;
+      node.scan_index = scans_.size();
+      scans_.push_back({.table_index = -1});
+    }
   }
 
   size_t ProcessRow(size_t input_index, const Batch& input, uint32_t row, OperatorOutput& output) override {
@@ -59,11 +64,20 @@ class SerialSubtree final : public SerialComputation {
         writer.Add(block_ids.GenerateId(), {header});
       }
     }
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (GetFloor(nodes_[index]) == kMinWatermark) continue;
+      std::string header = header_prefix;
+      ByteWriter(header).WriteVarint(nodes_.size() + index);
+      ByteWriter(header).Write(GetFloor(nodes_[index]));
+      writer.Add(block_ids.GenerateId(), {header});
+    }
   }
 
   void Restore(ByteReader& header, const Batch& rows) override {
-    const Node& node = nodes_.at(header.ReadVarint());
-    if (node.stage) return node.stage->Restore(header, rows);
+    const size_t index = header.ReadVarint();
+    const bool is_floor = index >= nodes_.size();
+    const Node& node = nodes_.at(is_floor ? index - nodes_.size() : index);
+    if (node.stage && !is_floor) return node.stage->Restore(header, rows);
     scans_[node.scan_index].trace.initial_watermark = header.Read<int64_t>();
   }
 
@@ -80,7 +94,7 @@ class SerialSubtree final : public SerialComputation {
     LogicalNodePtr logical;
     std::unique_ptr<SerialStage> stage;  // nullptr for a scan.
     std::vector<size_t> input_indexes;
-    size_t scan_index = 0;
+    size_t scan_index = 0;  // For a stateful node, the entry has no rows and the changes of its floor.
   };
 
   // The pending steps of one scan.
@@ -110,7 +124,19 @@ class SerialSubtree final : public SerialComputation {
     if (!node.stage) return scans_[node.scan_index].trace.initial_watermark;
     int64_t watermark = kMaxWatermark;
     for (const size_t index : node.input_indexes) watermark = std::min(watermark, GetWatermark(nodes_[index]));
-    return node.stage->GetOutputWatermark(watermark);
+    return node.stage->GetOutputWatermark(std::max(watermark, GetFloor(node)));
+  }
+
+  int64_t GetFloor(const Node& node) const {
+    return IsStateful(*node.logical) ? scans_[node.scan_index].trace.initial_watermark : kMinWatermark;
+  }
+
+  static void ApplyFloor(const StepTrace& floor, StepTrace& trace) {
+    std::vector<StepTrace::WatermarkChange> changes;
+    std::ranges::merge(std::exchange(trace.watermark_changes, {}), floor.watermark_changes, std::back_inserter(changes),
+                       {}, &StepTrace::WatermarkChange::step, &StepTrace::WatermarkChange::step);
+    trace.initial_watermark = std::max(trace.initial_watermark, floor.initial_watermark);
+    for (const auto [step, watermark] : changes) trace.RaiseWatermark(step, watermark);
   }
 
   MarkerBound FindNodeMarkerBound(const Node& node) {
@@ -159,6 +185,9 @@ class SerialSubtree final : public SerialComputation {
     std::vector<StepTrace> inputs;
     inputs.reserve(node.input_indexes.size());
     for (const size_t index : node.input_indexes) inputs.push_back(RunNode(nodes_[index], report_late_row));
+    if (IsStateful(*node.logical)) {
+      for (StepTrace& input : inputs) ApplyFloor(scans_[node.scan_index].trace, input);
+    }
     return node.stage->Run(inputs, report_late_row);
   }
 
@@ -192,7 +221,7 @@ class SerialSubtree final : public SerialComputation {
 
   const size_t step_cost_;   // A step of a reference operator takes about as long as emitting a row.
   std::vector<Node> nodes_;  // Inputs precede their consumers.
-  std::vector<Scan> scans_;
+  std::vector<Scan> scans_;  // By the index of the WatermarkNode.
   int64_t step_count_ = 0;
 };
 

@@ -69,7 +69,8 @@ StreamView CreateStreamView(StreamId stream, std::string signature, const Schema
 }
 
 StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index,
-                                  bool is_ordered, const std::vector<ScanWatermark>& operator_scans) {
+                                  bool is_ordered, const std::vector<ScanWatermark>& operator_scans,
+                                  const std::vector<WatermarkNode>& watermark_nodes) {
   const auto& scan = std::get<ScanNode>(scan_node.operation);
   const auto [entry, is_new] =
       source_node_indexes_.try_emplace({pipeline_index, scan.table->table_index}, nodes_.size());
@@ -86,9 +87,10 @@ StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, std::string sign
   }
   if (operator_scans.empty()) return view;
   const auto [repeated, is_first] =
-      repeated_source_indexes_.try_emplace({entry->second, operator_scans}, nodes_.size());
+      repeated_source_indexes_.try_emplace({entry->second, operator_scans, watermark_nodes}, nodes_.size());
   SourceStep copy = source;
   copy.scans = operator_scans;
+  copy.watermark_nodes = watermark_nodes;
   (is_first ? nodes_.emplace_back() : nodes_[repeated->second]).step = std::move(copy);
   view.stream.node_index = repeated->second;
   return view;
@@ -192,7 +194,7 @@ void StreamBuilder::Finish() {
   }
   for (const auto& [key, node_index] : repeated_source_indexes_) {
     auto& source = std::get<SourceStep>(nodes_[node_index].step);
-    source.fields = std::get<SourceStep>(nodes_[key.first].step).fields;
+    source.fields = std::get<SourceStep>(nodes_[std::get<int>(key)].step).fields;
     nodes_[node_index].description =
         fmt::format("Repeat {} with the least watermark of {} scans", source.table->name, source.scans.size());
   }

@@ -34,7 +34,8 @@ class StreamBuilder {
 
   // Adds the scan's fields to the source of its table in the pipeline. `signature` is that of the table's rows.
   StreamView AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index, bool is_ordered,
-                     const std::vector<ScanWatermark>& operator_scans);
+                     const std::vector<ScanWatermark>& operator_scans,
+                     const std::vector<WatermarkNode>& watermark_nodes);
 
   // The signatures are those of the logical input and result. The calc is evaluated at once if it can fail.
   StreamView ApplyCalc(StreamView view, const CalcNode& calc, const std::string& input_signature,
@@ -76,7 +77,7 @@ class StreamBuilder {
   std::vector<PhysicalNode>& nodes_;
   std::map<std::pair<int, int>, int> source_node_indexes_;  // By pipeline index and table index.
   // The SourceSteps with `scans`, by the index of the step that reads their table.
-  std::map<std::pair<int, std::vector<ScanWatermark>>, int> repeated_source_indexes_;
+  std::map<std::tuple<int, std::vector<ScanWatermark>, std::vector<WatermarkNode>>, int> repeated_source_indexes_;
   std::map<std::pair<StreamId, std::string>, StreamId> transforms_;
   std::map<std::pair<StreamId, std::string>, SharedFilter> filters_;
 };

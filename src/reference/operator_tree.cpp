@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plan/idle_inputs.h"
 #include "reference/stateful_operator.h"
 
 namespace lockstep {
@@ -58,6 +59,8 @@ int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, 
   }
   nodes_[node_index].row_operator = create_operator_(logical_node);
   nodes_[node_index].is_stateful = dynamic_cast<StatefulOperator*>(nodes_[node_index].row_operator.get()) != nullptr;
+  nodes_[node_index].skips_idle_inputs =
+      !is_leaf && nodes_[node_index].is_stateful && GetIdleInputRule(*logical_node) == IdleInputRule::kSkip;
   for (size_t index = 0; index < logical_node->inputs.size(); ++index) {
     const int child_index = AddNode(logical_node->inputs[index], node_index, static_cast<int>(index), is_leaf);
     nodes_[node_index].child_indexes.push_back(child_index);
@@ -108,14 +111,58 @@ void OperatorTree::EmitWatermark(int node_index, int64_t watermark, RowCollector
   node.output_watermark = watermark;
   if (node.parent_index < 0) return;
 
-  Node& parent = nodes_[node.parent_index];
+  const Node& parent = nodes_[node.parent_index];
   int64_t minimum = kMaxWatermark;
   for (const int child_index : parent.child_indexes) minimum = std::min(minimum, nodes_[child_index].output_watermark);
-  if (minimum <= parent.input_watermark) return;
-  parent.input_watermark = minimum;
-  NodeCollector collector(*this, node.parent_index, output);
-  parent.row_operator->ProcessWatermark(minimum, collector);
-  EmitWatermark(node.parent_index, parent.row_operator->GetOutputWatermark(minimum), output);
+  RaiseInputWatermark(node.parent_index, minimum, output);
+}
+
+void OperatorTree::RaiseInputWatermark(int node_index, int64_t watermark, RowCollector& output) {
+  Node& node = nodes_[node_index];
+  if (watermark <= node.input_watermark) return;
+  node.input_watermark = watermark;
+  NodeCollector collector(*this, node_index, output);
+  node.row_operator->ProcessWatermark(watermark, collector);
+  EmitWatermark(node_index, node.row_operator->GetOutputWatermark(watermark), output);
+}
+
+std::vector<int> OperatorTree::ListStatefulAncestors(int leaf_index) const {
+  std::vector<int> indexes;
+  for (int index = leaf_node_indexes_[leaf_index]; index >= 0; index = nodes_[index].parent_index) {
+    if (nodes_[index].is_stateful) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+bool OperatorTree::CanSkipLeaf(int leaf_index) const {
+  const std::vector<int> ancestors = ListStatefulAncestors(leaf_index);
+  return !ancestors.empty() && nodes_[ancestors.front()].skips_idle_inputs;
+}
+
+void OperatorTree::SkipIdleInputs(int leaf_index, const std::vector<bool>& is_leaf_idle, RowCollector& output) {
+  const std::vector<int> ancestors = ListStatefulAncestors(leaf_index);
+  if (!ancestors.empty()) SkipIdleInputsOfSubtree(ancestors.back(), is_leaf_idle, output);
+}
+
+std::vector<OperatorTree::InputStatus> OperatorTree::SkipIdleInputsOfSubtree(int node_index,
+                                                                             const std::vector<bool>& is_leaf_idle,
+                                                                             RowCollector& output) {
+  const Node& node = nodes_[node_index];
+  if (!node.row_operator) {
+    const auto leaf_index = std::ranges::find(leaf_node_indexes_, node_index) - leaf_node_indexes_.begin();
+    return {{is_leaf_idle[leaf_index], node.output_watermark}};
+  }
+  std::vector<InputStatus> inputs;
+  for (const int child_index : node.child_indexes) {
+    std::ranges::copy(SkipIdleInputsOfSubtree(child_index, is_leaf_idle, output), std::back_inserter(inputs));
+  }
+  if (!node.is_stateful) return inputs;
+  const int64_t greatest_watermark = std::ranges::max(inputs, {}, &InputStatus::watermark).watermark;
+  std::erase_if(inputs, [](const InputStatus& input) { return input.is_idle; });
+  const int64_t watermark =
+      inputs.empty() ? greatest_watermark : std::ranges::min(inputs, {}, &InputStatus::watermark).watermark;
+  if (node.skips_idle_inputs && watermark != kMaxWatermark) RaiseInputWatermark(node_index, watermark, output);
+  return {{inputs.empty(), node.output_watermark}};
 }
 
 // An entry is (node index, watermark) for a leaf and (node index, key, value) for an operator. The leaves come first,

@@ -35,6 +35,13 @@ class OperatorTree {
   // Does nothing unless `watermark` exceeds the leaf's previous one.
   void ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output);
 
+  // Whether the nearest stateful operator above the leaf skips idle inputs.
+  bool CanSkipLeaf(int leaf_index) const;
+
+  // Raises each such operator of the leaf's branch to the least watermark of its active inputs, or else to the
+  // greatest. `is_leaf_idle` is by leaf index. ExportState does not cover the effect.
+  void SkipIdleInputs(int leaf_index, const std::vector<bool>& is_leaf_idle, RowCollector& output);
+
   // The watermark that follows the rows that the root has emitted.
   int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
 
@@ -52,6 +59,7 @@ class OperatorTree {
   struct Node {
     std::unique_ptr<RowOperator> row_operator;  // nullptr for a leaf.
     bool is_stateful = false;
+    bool skips_idle_inputs = false;
     LogicalNodePtr logical_node;
     int parent_index = -1;
     int input_index = 0;  // In the parent.
@@ -60,9 +68,19 @@ class OperatorTree {
     int64_t output_watermark = kMinWatermark;
   };
 
+  struct InputStatus {
+    bool is_idle = false;
+    int64_t watermark = kMinWatermark;
+  };
+
   int AddNode(const LogicalNodePtr& logical_node, int parent_index, int input_index, const LeafPredicate& is_leaf);
   void EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output);
   void EmitWatermark(int node_index, int64_t watermark, RowCollector& output);
+  std::vector<int> ListStatefulAncestors(int leaf_index) const;  // Their node indexes, the nearest first.
+  void RaiseInputWatermark(int node_index, int64_t watermark, RowCollector& output);
+  // Handles one subtree, and returns the status of its topmost leaves and stateful nodes.
+  std::vector<InputStatus> SkipIdleInputsOfSubtree(int node_index, const std::vector<bool>& is_leaf_idle,
+                                                   RowCollector& output);
 
   RowOperatorFactory create_operator_;
   std::vector<Node> nodes_;  // In pre-order, so the root is first.

@@ -28,7 +28,9 @@ class EpochProtocol {
         environment_(environment),
         host_(host),
         topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
-        graph_(AdaptPlanToPartitions(plan, CountPartitions(*plan), assignment_.separate_scopes), topology_),
+        graph_(AdaptPlanToPartitions(plan, CountPartitions(*plan), assignment_.separate_scopes,
+                                     assignment_.propagating_tables),
+               topology_),
         coordinator_(graph_.plan().pipelines.size(), topology_.node_count, options.checkpoint_interval),
         limits_(ComputeFlowLimits(options.memory_limit)),
         executor_(graph_, topology_, OperatorContext{CountPartitions(*plan)}, options_, limits_, scheduler, host) {}

@@ -26,6 +26,7 @@ struct Assignment {
   std::vector<KeyGroupRange> key_groups;  // By node index. The ranges are consecutive and cover every key group.
   std::map<int, std::vector<AssignedPartition>> partitions;  // By table index, then by partition index.
   std::set<uint32_t> separate_scopes;                        // See PlannerOptions.
+  std::set<int> propagating_tables;  // The indexes of those with TableProgress::propagates_idleness.
 };
 
 struct EngineOptions {

@@ -32,6 +32,9 @@ struct TableProgress {
   int64_t next_step_number = 0;
   // By ScanWatermark::followed_tables: how far those tables have raised the table's scans while it was idle.
   std::map<std::vector<int>, int64_t> followed_watermarks;
+  bool propagates_idleness = false;  // See WatermarkOverride::Kind::kPropagateIdleness.
+  // By WatermarkTree::ComputeHash: the watermark that an operator has reached while it skipped this table.
+  std::map<uint64_t, int64_t> operator_floors;
 };
 
 struct AppendProgress {

@@ -7,6 +7,8 @@
 
 #include "common/nearest_name.h"
 #include "expression/row_evaluator.h"
+#include "plan/idle_inputs.h"
+#include "plan/node_kinds.h"
 #include "plan/option_class.h"
 #include "plan/option_reader.h"
 #include "sql/relation/expression_rewrite.h"
@@ -115,6 +117,24 @@ bool DependsOnMiniBatch(const LogicalNode& node, bool has_all_watermarks) {
   return (!ignores_watermarks && !has_all_watermarks) ||
          std::ranges::any_of(
              node.inputs, [&](const LogicalNodePtr& input) { return DependsOnMiniBatch(*input, has_all_watermarks); });
+}
+
+void AddIdleTimeoutRefusals(const OptionMap& settings, const LogicalNode& node, std::vector<Refusal>& refusals) {
+  for (const LogicalNodePtr& input : node.inputs) AddIdleTimeoutRefusals(settings, *input, refusals);
+  if (!IsStateful(node) || GetIdleInputRule(node) != IdleInputRule::kWait) return;
+  for (const LogicalNode* scan : CollectScans(node)) {
+    const TableDefinition& table = *std::get<ScanNode>(scan->operation).table;
+    const std::string timeout = GetSetting(table.options, "scan.watermark.idle-timeout");
+    if (ParseDurationMs(timeout.empty() ? GetSetting(settings, kIdleTimeoutKey) : timeout).value_or(0) == 0 ||
+        GetSetting(table.options, "scan.order") == "watermark") {
+      continue;
+    }
+    refusals.push_back(
+        {node.location, fmt::format("this HOP or CUMULATE over a UNION ALL of window results would wait for table `{}` "
+                                    "while it is idle, unlike in Flink; unite the tables before the first window, or "
+                                    "set the table's 'scan.watermark.idle-timeout' to '0 s'",
+                                    table.name)});
+  }
 }
 
 }  // namespace

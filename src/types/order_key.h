@@ -95,6 +95,10 @@ struct WatermarkOverride {
     kEndPartition,
     // In the record at `position`, a WATERMARK value up to `watermark` takes effect whatever its lead.
     kAcceptWatermark,
+    // From the first time that the table becomes idle in `step` or later, its idleness passes through stateful
+    // operators
+    // (plan/idle_inputs.h). It belongs to partition 0.
+    kPropagateIdleness,
   };
 
   Kind kind = Kind::kAdvance;

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from .declared_stops import find_declared_reason
 from .engines import PROJECT_ROOT, run_reference
+from .idle_jobs import generate_idle_job
 from .job import Job
 from .links import CaseResult, FlinkLink, Link, NativeLink, SimulationLink
 from .outcome import OVER_LIMIT
@@ -94,7 +95,12 @@ def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
 def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
     counts: Counter[str] = Counter()
     uses_append_order = arguments.order == "append" if arguments.order else seed % 2 == 1
-    job = get_link(arguments.link).generate_job(seed, uses_append_order, counts)
+    if arguments.idle_tables:
+        job = generate_idle_job(
+            seed, has_overrides=arguments.link != "simulation", is_for_flink=arguments.link == "flink"
+        )
+    else:
+        job = get_link(arguments.link).generate_job(seed, uses_append_order, counts)
     if pattern := arguments.operator:
         queries = (query for query in job.queries if any(re.search(pattern, name) for name in query.operators))
         job = replace(job, queries=tuple(queries))
@@ -130,6 +136,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--order", choices=("append", "watermark"), help="default: append order for odd seeds")
     parser.add_argument(
         "--operator", help="keep only the queries with an operator that matches this regular expression"
+    )
+    parser.add_argument(
+        "--idle-tables", action="store_true", help="draw chains of operators over tables that become idle"
     )
     parser.add_argument("--workers", type=int, default=max(1, (os.cpu_count() or 1) // 2))
     parser.add_argument("--max-differences", type=int, default=10, help="stop after this many")

@@ -27,6 +27,7 @@ OVERRIDE_KINDS = [
     "shift_timestamps",
     "end_partition",
     "accept_watermark",
+    "propagate_idleness",
 ]
 STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.

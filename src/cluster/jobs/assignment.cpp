@@ -95,6 +95,9 @@ Assignment DecodeAssignment(const proto::StartAttempt& start, const proto::Manif
       assigned.push_back({std::move(partitions[index]), static_cast<int>(table.node_indexes(index))});
     }
   }
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.append().table().propagates_idleness()) assignment.propagating_tables.insert(progress.table_index());
+  }
   return assignment;
 }
 

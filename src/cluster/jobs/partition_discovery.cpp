@@ -76,7 +76,8 @@ bool HasFollowedOtherTables(const proto::TableProgress& previous, const proto::T
   }
   return std::ranges::any_of(current.followed_watermarks(), [&](const Followed& followed) {
     const auto found = std::ranges::find_if(previous.followed_watermarks(), [&](const Followed& other) {
-      return std::ranges::equal(other.table_indexes(), followed.table_indexes());
+      return other.operator_hash() == followed.operator_hash() &&
+             std::ranges::equal(other.table_indexes(), followed.table_indexes());
     });
     return current.is_idle() ||
            followed.watermark() > (found == previous.followed_watermarks().end() ? kMinWatermark : found->watermark());

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <tuple>
+#include <utility>
 
 #include "reference/driver/partition_clock.h"
 #include "reference/driver/watermark_order.h"
@@ -35,6 +36,7 @@ class TableSequence {
     for (TableScan::Partition& scan : table.partitions()) {
       for (const WatermarkOverride& entry : scan.overrides) {
         if (entry.AppliesAtStepEnd()) step_ends_[entry.step].push_back(entry);
+        if (entry.kind == Kind::kPropagateIdleness) propagation_step_ = std::min(propagation_step_, entry.step);
       }
       Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
       partition.clock.Restore(scan.start.clock_ms, scan.start.tick_start_offset);
@@ -138,7 +140,7 @@ class TableSequence {
         partition.scan.watermark = kMaxWatermark;
       }
     }
-    step_ends_.erase(step_ends_.begin());
+    const int64_t step = step_ends_.extract(step_ends_.begin()).key();
 
     bool has_ended = queue_.empty() && step_ends_.empty();
     int64_t least_active = kMaxWatermark;
@@ -155,7 +157,10 @@ class TableSequence {
     }
     if (has_ended) return table_.EmitWatermark(kMaxWatermark);
     const bool is_idle = least_active == kMaxWatermark && greatest_idle;
-    table_.EmitWatermark(is_idle ? *greatest_idle : least_active, is_idle);
+    const bool was_idle = std::exchange(is_idle_, is_idle);
+    if (!is_idle) return table_.EmitWatermark(least_active);
+    if (!was_idle && step >= propagation_step_) idle_activity_ = TableActivity::kIdleForAllOperators;
+    table_.EmitWatermark(*greatest_idle, idle_activity_);
   }
 
   TableScan& table_;
@@ -165,6 +170,9 @@ class TableSequence {
   std::multimap<std::tuple<int64_t, int64_t, int64_t>, int64_t>
       passes_;  // Delayed steps, by where they start to apply.
   int64_t delayed_step_ = kMinWatermark;
+  int64_t propagation_step_ = kMaxWatermark;  // Of the first kPropagateIdleness.
+  bool is_idle_ = false;
+  TableActivity idle_activity_ = TableActivity::kIdleForFirstOperator;
 };
 
 // Emits the rows that precede overrides of kind kStartAppendOrder, and leaves each partition at its override.

@@ -13,9 +13,9 @@ namespace {
 using Kind = WatermarkOverride::Kind;
 
 // By Kind.
-constexpr std::array<std::string_view, 11> kKindNames = {
+constexpr std::array<std::string_view, 12> kKindNames = {
     "advance", "outlier",    "start_append_order", "raise_clock",   "ignore_timestamps", "idle",
-    "active",  "pass_table", "shift_timestamps",   "end_partition", "accept_watermark"};
+    "active",  "pass_table", "shift_timestamps",   "end_partition", "accept_watermark",  "propagate_idleness"};
 
 constexpr const char* kNameKind = "name_partition";
 

@@ -92,19 +92,27 @@ class QueryRunner final : public RowCollector {
   }
 
   // A scan of an idle table follows the active tables that reach the same stateful operator.
-  void UpdateTable(int table_index, int64_t table_watermark, bool is_idle) {
+  void UpdateTable(int table_index, int64_t table_watermark, TableActivity activity) {
     for (Leaf& leaf : leaves_) {
       if (leaf.table_index != table_index) continue;
       leaf.table_watermark = table_watermark;
-      leaf.is_idle = is_idle;
+      leaf.is_idle = activity != TableActivity::kActive;
+      leaf.propagates_idleness = activity == TableActivity::kIdleForAllOperators;
     }
     for (int leaf_index = 0; leaf_index < std::ssize(leaves_); ++leaf_index) {
       Leaf& leaf = leaves_[leaf_index];
+      const bool is_following = leaf.is_idle && !(leaf.propagates_idleness && tree_.CanSkipLeaf(leaf_index));
       const int64_t watermark =
-          std::max(leaf.table_watermark, leaf.is_idle ? FindActiveWatermark(leaf_index) : kMinWatermark);
+          std::max(leaf.table_watermark, is_following ? FindActiveWatermark(leaf_index) : kMinWatermark);
       if (watermark <= leaf.watermark) continue;
       leaf.watermark = watermark;
-      ProcessWatermark(leaf_index, watermark);
+      AdvanceBranch(leaf_index, [&] { tree_.ProcessWatermark(leaf_index, watermark, *this); });
+    }
+    if (std::ranges::none_of(leaves_, &Leaf::propagates_idleness)) return;
+    std::vector<bool> is_leaf_idle(leaves_.size());
+    for (size_t index = 0; index < leaves_.size(); ++index) is_leaf_idle[index] = leaves_[index].propagates_idleness;
+    for (int index = 0; index < std::ssize(leaves_); ++index) {
+      if (is_leaf_idle[index]) AdvanceBranch(index, [&] { tree_.SkipIdleInputs(index, is_leaf_idle, *this); });
     }
   }
 
@@ -124,6 +132,7 @@ class QueryRunner final : public RowCollector {
     int table_index = 0;
     int64_t table_watermark = kMinWatermark;
     bool is_idle = false;
+    bool propagates_idleness = false;
     int64_t watermark = kMinWatermark;  // The last one that the operators have received.
   };
 
@@ -146,10 +155,10 @@ class QueryRunner final : public RowCollector {
     return watermark == kMaxWatermark ? kMinWatermark : watermark;
   }
 
-  void ProcessWatermark(int leaf_index, int64_t watermark) {
+  void AdvanceBranch(int leaf_index, const auto& raise_watermarks) {
     branch_watermark_ = tree_.GetBranchWatermark(leaf_index);
     row_count_before_watermark_ = result_.output_row_count;
-    RunOperators([&] { tree_.ProcessWatermark(leaf_index, watermark, *this); });
+    RunOperators(raise_watermarks);
     for (DueRows* rows : {&complete_rows_, &saved_rows_}) {
       rows->FinishWatermark(row_count_before_watermark_, tree_.GetBranchWatermark(leaf_index));
     }
@@ -214,8 +223,8 @@ class TableFeed final : public TableScan::Consumer {
     }
   }
 
-  void ConsumeWatermark(int64_t watermark, bool is_idle) override {
-    for (const Scan& scan : scans_) scan.query->UpdateTable(table_index_, watermark, is_idle);
+  void ConsumeWatermark(int64_t watermark, TableActivity activity) override {
+    for (const Scan& scan : scans_) scan.query->UpdateTable(table_index_, watermark, activity);
   }
 
   const std::vector<FieldPath>& fields() const { return fields_; }

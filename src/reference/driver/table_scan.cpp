@@ -40,9 +40,9 @@ std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
   return watermark;
 }
 
-void TableScan::EmitWatermark(int64_t watermark, bool is_idle) {
+void TableScan::EmitWatermark(int64_t watermark, TableActivity activity) {
   watermark_ = std::max(watermark_, watermark);
-  consumer_.ConsumeWatermark(watermark_, is_idle);
+  consumer_.ConsumeWatermark(watermark_, activity);
 }
 
 int64_t TableScan::CountMalformedRecords() const {

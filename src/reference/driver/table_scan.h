@@ -10,6 +10,9 @@
 
 namespace lockstep {
 
+// The last one applies after WatermarkOverride::Kind::kPropagateIdleness.
+enum class TableActivity { kActive, kIdleForFirstOperator, kIdleForAllOperators };
+
 // The read state of one table. A merge (watermark_order.h, append_order.h) advances it. Not thread-safe.
 class TableScan {
  public:
@@ -19,7 +22,7 @@ class TableScan {
     // `origin.watermark` is that of the row's partition, before the row.
     virtual void ConsumeRow(const Row& row, const OrderKey& origin, bool has_advanced_watermark) = 0;
     // `watermark` never decreases.
-    virtual void ConsumeWatermark(int64_t watermark, bool is_idle) = 0;
+    virtual void ConsumeWatermark(int64_t watermark, TableActivity activity) = 0;
   };
 
   struct Partition {
@@ -51,7 +54,7 @@ class TableScan {
   std::optional<int64_t> EmitNextRow(Partition& partition);
 
   // Raises the table's watermark to at least `watermark`.
-  void EmitWatermark(int64_t watermark, bool is_idle = false);
+  void EmitWatermark(int64_t watermark, TableActivity activity = TableActivity::kActive);
 
   // The rows whose WATERMARK values append order has ignored.
   void ReportOutlier(const WatermarkOverride& outlier) { outliers_.push_back(outlier); }

@@ -31,6 +31,13 @@ OrderKey FindCut(const MergeKey& key, int table_index, int64_t delayed_step) {
 
 OrderKey GetFirstKey(const WatermarkOverride& pass) { return {pass.step, pass.partition_id, pass.position}; }
 
+// A scan that its operator skips stops following other tables. This key of TableProgress::followed_watermarks, which no
+// scan follows, has the watermark that it had reached.
+std::vector<int> MakeFrozenKey(std::vector<int> followed_tables, int table_index) {
+  followed_tables.push_back(table_index);
+  return followed_tables;
+}
+
 }  // namespace
 
 std::vector<StepMerger> StepMerger::CreateAll(const DataflowGraph& graph,
@@ -52,7 +59,8 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
                            const std::vector<PartitionState>& restored_partitions) {
   const SourceStep& step = graph.GetStep<SourceStep>(source_index);
   const int table_index = step.table->table_index;
-  Output& output = outputs_.emplace_back(Output{source_index, table_index, step.scans});
+  Output& output =
+      outputs_.emplace_back(Output{source_index, table_index, step.scans, WatermarkTree(step.watermark_nodes)});
   if (output.scans.empty()) output.scans = {{table_index}};
   output.scan_watermarks.resize(output.scans.size(), kMinWatermark);
   output.has_rows = step.scans.empty() || graph.IsConsumed({source_index, SourceStep::kRowOutput});
@@ -67,12 +75,18 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   next_step_number_ = std::max(next_step_number_, table.progress.next_step_number);
   replays_overrides_ = replayed_overrides.has_value();
-  if (!replays_overrides_) return;
+  if (!replays_overrides_) {
+    if (graph.plan().options.skippable_tables.contains(table_index)) table.propagation_step = kMinWatermark;
+    return;
+  }
   for (const auto& [partition_id, overrides] : *replayed_overrides) {
     if (GetTableIndex(partition_id) != table_index) continue;
-    std::ranges::copy_if(overrides, std::back_inserter(table.replayed_passes), [](const WatermarkOverride& entry) {
-      return entry.kind == WatermarkOverride::Kind::kPassTable;
-    });
+    for (const WatermarkOverride& entry : overrides) {
+      if (entry.kind == WatermarkOverride::Kind::kPassTable) table.replayed_passes.push_back(entry);
+      if (entry.kind == WatermarkOverride::Kind::kPropagateIdleness) {
+        table.propagation_step = std::min(table.propagation_step, entry.step);
+      }
+    }
   }
   std::ranges::sort(table.replayed_passes, {}, GetFirstKey);
 }
@@ -128,7 +142,7 @@ void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epo
   // An operator that the job has gained since the checkpoint needs the restored watermarks.
   if (!std::exchange(has_started_, true)) UpdateOutputs(epochs);
   if (plan.consumes_input) MergeSteps(plan, epochs);
-  for (const Output& output : outputs_) watermarks[output.source_index] = std::ranges::min(output.scan_watermarks);
+  for (const Output& output : outputs_) watermarks[output.source_index] = output.GetWatermark();
 }
 
 void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& epochs) {
@@ -155,12 +169,12 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
         RecordPass(table, key.step, epochs);
       step_numbers[key.table_index].push_back(next_step_number_++);
       for (Output& output : outputs_) {
-        if (output.table_index == key.table_index)
-          output.step_watermarks.push_back(std::ranges::min(output.scan_watermarks));
+        if (output.table_index == key.table_index) output.step_watermarks.push_back(output.GetWatermark());
       }
     } else if (summary->GetWatermark() > progress.watermark || summary->IsIdle() != progress.is_idle) {
       RecordPass(table, key.step, epochs);
       progress.watermark = std::max(progress.watermark, summary->GetWatermark());
+      if (summary->IsIdle() && !progress.is_idle) PropagateIdleness(table, key.step, epochs);
       progress.is_idle = summary->IsIdle();
       UpdateOutputs(epochs);
     }
@@ -215,9 +229,16 @@ void StepMerger::RecordPass(Table& table, int64_t step, std::map<int, TableEpoch
                                                   .delayed_step = progress.delayed_step});
 }
 
-int64_t StepMerger::UpdateScanWatermark(const ScanWatermark& scan) {
+int64_t StepMerger::UpdateScanWatermark(const Output& output, size_t scan_index) {
+  const ScanWatermark& scan = output.scans[scan_index];
   TableProgress& progress = tables_.at(scan.table_index).progress;
   if (scan.followed_tables.empty()) return progress.watermark;
+  if (progress.propagates_idleness && std::ranges::any_of(output.tree.nodes(), [&](const WatermarkNode& node) {
+        return node.skips_idle_inputs && std::ranges::count(node.input_indexes, scan_index) != 0;
+      })) {
+    const auto entry = progress.followed_watermarks.find(MakeFrozenKey(scan.followed_tables, scan.table_index));
+    return std::max(progress.watermark, entry != progress.followed_watermarks.end() ? entry->second : kMinWatermark);
+  }
   int64_t& followed = progress.followed_watermarks.try_emplace(scan.followed_tables, kMinWatermark).first->second;
   if (progress.is_idle) {
     int64_t active_watermark = kMaxWatermark;
@@ -230,23 +251,84 @@ int64_t StepMerger::UpdateScanWatermark(const ScanWatermark& scan) {
   return std::max(progress.watermark, followed);
 }
 
+// The override lets the steps before it replay as they ran, under an earlier release or without such an operator.
+void StepMerger::PropagateIdleness(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const {
+  if (step < table.propagation_step || std::exchange(table.progress.propagates_idleness, true)) return;
+  for (const auto& [followed_tables, watermark] : std::map(table.progress.followed_watermarks)) {
+    table.progress.followed_watermarks[MakeFrozenKey(followed_tables, table.table_index)] = watermark;
+  }
+  if (!is_first_node_) return;
+  epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kPropagateIdleness,
+                                                  .partition_id = MakePartitionId(table.table_index, 0),
+                                                  .step = step});
+}
+
+int64_t StepMerger::UpdateFloor(const WatermarkTree& tree, size_t node_index) {
+  const WatermarkNode& node = tree.nodes()[node_index];
+  const auto is_skipped = [&](int table_index) {
+    const TableProgress& progress = tables_.at(table_index).progress;
+    return progress.is_idle && progress.propagates_idleness;
+  };
+  std::optional<int64_t> least_active_watermark;
+  int64_t greatest_idle_watermark = kMinWatermark;
+  std::set<int> skipped_tables;
+  for (const size_t input_index : node.input_indexes) {
+    const int64_t watermark = tree.GetOutputWatermark(input_index);
+    const std::vector<int>& table_indexes = tree.nodes()[input_index].table_indexes;
+    if (std::ranges::all_of(table_indexes, is_skipped)) {
+      greatest_idle_watermark = std::max(greatest_idle_watermark, watermark);
+      skipped_tables.insert(table_indexes.begin(), table_indexes.end());
+    } else {
+      least_active_watermark = std::min(least_active_watermark.value_or(kMaxWatermark), watermark);
+    }
+  }
+  const int64_t watermark = least_active_watermark.value_or(greatest_idle_watermark);
+  const uint64_t hash = tree.ComputeHash(node_index);
+  int64_t floor = kMinWatermark;
+  for (const int table_index : node.table_indexes) {
+    std::map<uint64_t, int64_t>& floors = tables_.at(table_index).progress.operator_floors;
+    if (const auto entry = floors.find(hash); entry != floors.end()) floor = std::max(floor, entry->second);
+    // Inputs that have ended must not make the later rows of an idle one late.
+    if (skipped_tables.contains(table_index) && watermark != kMaxWatermark)
+      floors[hash] = floor = std::max(floor, watermark);
+  }
+  return floor;
+}
+
+int64_t StepMerger::Output::GetWatermark() const {
+  return std::max(std::ranges::min(scan_watermarks),
+                  tree.nodes().empty() ? kMinWatermark : tree.GetWatermark(tree.root_index()));
+}
+
+void StepMerger::ReportChange(const Output& output, size_t node_index, int64_t watermark,
+                              std::map<int, TableEpoch>& epochs) {
+  const int64_t step_number = next_step_number_++;  // Every node must count it.
+  if (!output.reports_changes) return;
+  const int table_index = output.scans[node_index < output.scans.size() ? node_index : 0].table_index;
+  int64_t table_watermark = kMaxWatermark;
+  for (size_t index = 0; index < output.scans.size(); ++index) {
+    if (output.scans[index].table_index == table_index)
+      table_watermark = std::min(table_watermark, output.scan_watermarks[index]);
+  }
+  const int64_t partition_id = MakePartitionId(table_index, 0);
+  const int64_t scan_index = output.scans.size() == 1 ? -1 : static_cast<int64_t>(node_index);
+  epochs[output.source_index].watermark_changes.push_back(
+      {{step_number, partition_id}, partition_id, table_watermark, scan_index, watermark});
+}
+
 void StepMerger::UpdateOutputs(std::map<int, TableEpoch>& epochs) {
   for (Output& output : outputs_) {
+    WatermarkTree& tree = output.tree;
     for (size_t index = 0; index < output.scans.size(); ++index) {
-      const int64_t watermark = UpdateScanWatermark(output.scans[index]);
+      const int64_t watermark = UpdateScanWatermark(output, index);
       if (watermark == std::exchange(output.scan_watermarks[index], watermark)) continue;
-      const int64_t step_number = next_step_number_++;  // Every node must count it.
-      if (!output.reports_changes) continue;
-      const int table_index = output.scans[index].table_index;
-      int64_t table_watermark = watermark;
-      for (size_t other = 0; other < output.scans.size(); ++other) {
-        if (output.scans[other].table_index == table_index)
-          table_watermark = std::min(table_watermark, output.scan_watermarks[other]);
+      if (!tree.nodes().empty()) tree.RaiseFloor(index, watermark);
+      ReportChange(output, index, watermark, epochs);
+    }
+    for (size_t index = output.scans.size(); index < tree.nodes().size(); ++index) {
+      if (tree.nodes()[index].skips_idle_inputs && tree.RaiseFloor(index, UpdateFloor(tree, index))) {
+        ReportChange(output, index, tree.GetFloor(index), epochs);
       }
-      const int64_t partition_id = MakePartitionId(table_index, 0);
-      const int64_t scan_index = output.scans.size() == 1 ? -1 : static_cast<int64_t>(index);
-      epochs[output.source_index].watermark_changes.push_back(
-          {{step_number, partition_id}, partition_id, table_watermark, scan_index, watermark});
     }
   }
 }

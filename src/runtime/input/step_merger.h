@@ -37,6 +37,7 @@ class StepMerger {
     bool can_be_passed = false;
     TableProgress progress;
     std::deque<WatermarkOverride> replayed_passes;
+    int64_t propagation_step = kMaxWatermark;  // See WatermarkOverride::Kind::kPropagateIdleness.
   };
 
   // One SourceStep.
@@ -44,10 +45,13 @@ class StepMerger {
     int source_index = 0;
     int table_index = 0;
     std::vector<ScanWatermark> scans;
+    WatermarkTree tree;  // Without nodes unless the step has `watermark_nodes`.
     bool has_rows = false;
     bool reports_changes = false;
     std::vector<int64_t> scan_watermarks;
     std::vector<int64_t> step_watermarks;  // Before each step of its table in the current plan.
+
+    int64_t GetWatermark() const;
   };
 
   void AddSource(const DataflowGraph& graph, int source_index, const std::vector<PartitionState>& restored_partitions);
@@ -57,7 +61,10 @@ class StepMerger {
   void LabelSlices(const Table& table, std::span<const StepSummary> steps, std::span<const int64_t> step_numbers,
                    std::map<int, TableEpoch>& epochs) const;
   void RecordPass(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
-  int64_t UpdateScanWatermark(const ScanWatermark& scan);
+  int64_t UpdateScanWatermark(const Output& output, size_t scan_index);
+  void PropagateIdleness(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
+  int64_t UpdateFloor(const WatermarkTree& tree, size_t node_index);
+  void ReportChange(const Output& output, size_t node_index, int64_t watermark, std::map<int, TableEpoch>& epochs);
   void UpdateOutputs(std::map<int, TableEpoch>& epochs);
 
   bool is_first_node_ = false;

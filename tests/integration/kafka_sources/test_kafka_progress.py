@@ -167,9 +167,9 @@ SESSION_COUNTS = COUNTS.replace("TUMBLE(TABLE {}", "SESSION(TABLE {} PARTITION B
     ("is_idle", "counts"),
     [
         (False, COUNTS),
-        pytest.param(True, COUNTS, marks=mark_known_bug(85, is_deterministic=False)),
+        (True, COUNTS),
         (False, SESSION_COUNTS),
-        pytest.param(True, SESSION_COUNTS, marks=mark_known_bug(85, is_deterministic=False)),
+        (True, SESSION_COUNTS),
     ],
     ids=["active", "idle", "active-session", "idle-session"],
 )

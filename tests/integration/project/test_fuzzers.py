@@ -13,10 +13,10 @@ from kafka_driver import Message
 from lockstep_command import BINARY, PROJECT_ROOT
 
 
-def run_fuzzer(link, job_count, worker_count, directory):
+def run_fuzzer(link, job_count, worker_count, directory, *arguments):
     """Returns the fuzzer's counts by name."""
     options = [f"--jobs={job_count}", f"--workers={worker_count}", f"--failure-directory={directory}"]
-    command = [sys.executable, "-m", "tools.fuzz", link, "--first-seed=0", "--shrink-timeout=10", *options]
+    command = [sys.executable, "-m", "tools.fuzz", link, "--first-seed=0", "--shrink-timeout=10", *options, *arguments]
     result = subprocess.run(command, cwd=PROJECT_ROOT, capture_output=True, text=True, timeout=1200)
     assert result.returncode == 0, result.stdout + result.stderr
     rows = [line.split(maxsplit=1) for line in result.stdout.splitlines() if line.startswith(" ")]
@@ -42,6 +42,17 @@ def test_simulated_cluster_matches_the_reference(tmp_path):
 def test_reference_matches_flink(tmp_path):
     counts = run_fuzzer("flink", 60, 1, tmp_path)
     assert counts["jobs that emit rows"] >= 45
+
+
+def test_native_operators_match_the_reference_with_idle_tables(tmp_path):
+    counts = run_fuzzer("native", 60, 2, tmp_path, "--idle-tables")
+    assert counts["jobs that emit rows"] >= 55
+    assert counts["audit entries: late_result"] > 0
+
+
+@pytest.mark.usefixtures("require_micromamba")
+def test_reference_matches_flink_with_idle_tables(tmp_path):
+    assert run_fuzzer("flink", 12, 1, tmp_path, "--idle-tables")["jobs that emit rows"] == 12
 
 
 def run_fuzzer_with_scripts(directory, scripts, *arguments):
