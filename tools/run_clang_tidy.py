@@ -25,13 +25,16 @@ def describe_content(path: str) -> str:
     return f"{path} {hashlib.sha256(Path(path).read_bytes()).hexdigest()}"
 
 
-def compute_input_hashes(database_path: Path, job_count: int) -> dict[Path, str]:
-    """Returns a hash for each source file of the compilation database."""
+def compute_input_hashes(database_path: Path, sources: list[Path], job_count: int) -> dict[Path, str]:
+    """Returns a hash for each of `sources`, by its absolute path."""
     inputs: dict[str, set[str]] = defaultdict(set)
-    for entry in json.loads(database_path.read_text()):
+    paths = {source.resolve() for source in sources}
+    entries = [entry for entry in json.loads(database_path.read_text()) if Path(entry["file"]).resolve() in paths]
+    for entry in entries:
         inputs[entry["file"]].add(entry["command"])
-    options = [f"--compilation-database={database_path}", "--format=experimental-full", "-j", str(job_count)]
-    for unit in json.loads(subprocess.check_output(["clang-scan-deps-19", *options]))["translation-units"]:
+    options = ["--compilation-database=/dev/stdin", "--format=experimental-full", "-j", str(job_count)]
+    output = subprocess.check_output(["clang-scan-deps-19", *options], input=json.dumps(entries), text=True)
+    for unit in json.loads(output)["translation-units"]:
         for command in unit["commands"]:
             inputs[command["input-file"]].update(map(describe_content, command["file-deps"]))
     common_paths = [shutil.which(COMMAND[0]), PROJECT_ROOT / ".clang-tidy"]
@@ -51,7 +54,9 @@ def main() -> int:
     parser.add_argument("sources", type=Path, nargs="+")
     arguments = parser.parse_args()
 
-    input_hashes = compute_input_hashes(arguments.build_directory / "compile_commands.json", arguments.jobs)
+    input_hashes = compute_input_hashes(
+        arguments.build_directory / "compile_commands.json", arguments.sources, arguments.jobs
+    )
     entry_paths = {source: CACHE_DIRECTORY / input_hashes[source.resolve()] for source in arguments.sources}
     changed_sources = [source for source, path in entry_paths.items() if not path.exists()]
     print(f"clang-tidy: checking {len(changed_sources)} of {len(entry_paths)} files", flush=True)
