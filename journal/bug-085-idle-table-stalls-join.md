@@ -74,6 +74,7 @@ last-but-one watermark straight to the end, and an ended input raises no floor, 
 | Native against the reference, with 388 kills, spilling and mixed plans | No difference in 1,200 jobs, with 25,025 late results |
 | The reference against Flink, all shapes | 33 of 60 jobs differed. 28 had a union, and the other 5 a window join of sessions, which differs without idleness too (bug 421). |
 | The same without unions and joins of sessions | 7 of 120 differed. Six have a join of two tables' own rows, which this change leaves alone; the seventh (seed 79) has a table beside an interval join. |
+| The simulator, with live input | 2 of 100 jobs differed while the job itself recorded the deferred end, probably because simulated topics do end. Since the export adds it, none of 1,000, with those seeds among them. |
 
 A union differs also between plain tables, as it did before. Flink's `StatusWatermarkValve` leaves a channel out until it has caught up after its idleness, whereas Lockstep
 waits for it and keeps its records. A join of two idle tables' own rows does not take the greater watermark, which probably explains the six. Both only delay a watermark, and

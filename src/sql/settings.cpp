@@ -245,6 +245,7 @@ std::vector<Refusal> FindSettingRefusals(const OptionMap& settings, const Logica
   for (const char* key : {"pipeline.operator-chaining.enabled", "pipeline.operator-chaining"})
     refuse_value(key, "false", "serializes every row, which truncates timestamps and changes the order of strings");
   refuse_value("table.optimizer.sql2rel.project-merge.enabled", "true", "rounds other literals");
+  AddIdleTimeoutRefusals(settings, root, refusals);
   return refusals;
 }
 
