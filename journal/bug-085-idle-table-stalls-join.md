@@ -78,7 +78,10 @@ last-but-one watermark straight to the end, and an ended input raises no floor, 
 
 A union differs also between plain tables, as it did before. Flink's `StatusWatermarkValve` leaves a channel out until it has caught up after its idleness, whereas Lockstep
 waits for it and keeps its records. A join of two idle tables' own rows does not take the greater watermark, which probably explains the six. Both only delay a watermark, and
-the manual lists them. In the seventh, the idle table probably follows the other tables' watermark without the interval join's delay. None of the seven was traced to a row.
+the manual lists them. The six were not traced to a row.
+
+In the seventh, and in 1 of 80 further jobs, the idle table followed the other tables' watermark without the interval join's delay, and so lost more rows than in Flink.
+A scan that its operator skips now stops following, and those 80 jobs agree.
 
 One run was first misread as clean: the script that grouped differences by shape matched only "rows differ", and all jobs had failed on an unknown option.
 

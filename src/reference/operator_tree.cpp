@@ -82,11 +82,8 @@ std::vector<int> OperatorTree::ListLeavesOfStatefulAncestor(int leaf_index) cons
 }
 
 int64_t OperatorTree::GetBranchWatermark(int leaf_index) const {
-  int branch_index = leaf_node_indexes_[leaf_index];
-  for (int index = branch_index; index >= 0; index = nodes_[index].parent_index) {
-    if (nodes_[index].is_stateful) branch_index = index;
-  }
-  return nodes_[branch_index].output_watermark;
+  const std::vector<int> ancestors = ListStatefulAncestors(leaf_index);
+  return nodes_[ancestors.empty() ? leaf_node_indexes_[leaf_index] : ancestors.back()].output_watermark;
 }
 
 void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {
