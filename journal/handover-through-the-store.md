@@ -20,7 +20,7 @@ These options were compared by argument. Only the chosen ones were built.
 | Identity of the successor after a crash between them | A hash of its name and of a random seed in its store | The store's location recurs when a store is deleted and created again, which would be a second successor. The job's id is shared by all copies. |
 | A cluster owns the predecessor's store | The successor appends in the leader's term, and the leader merges the entry when its own append fails. | Fencing the leader restarts all other jobs. Asking its API needs its token and a second path for stores without a leader. |
 | The state | The savepoint's import, with the live store as its source | References into the other store would tie its lifetime to the successor's. |
-| The audit trail | It stays in the predecessor's store. | It has up to one object per node and checkpoint for 30 days, and the job is down during the copy. |
+| The audit trail | It stays in the predecessor's store, where `audit` reads it. | Copying it: it has up to one object per node and checkpoint for 30 days, and the job is down during the copy. |
 | A window query after a finished job | Refused, unless a window boundary divides the jobs | A start at the positions emits the last windows twice, each time in part. |
 | Another Lockstep job's offsets in the group | The last commit wins, as in Flink. | Any rule about who may commit is the lock again. |
 | The group `GROUP.lockstep` | Kept | Without it, a shadow run that is not declared makes a Flink job skip records. |
@@ -31,6 +31,7 @@ These options were compared by argument. Only the chosen ones were built.
 - The seed and the name alone seemed to identify a successor. In a chain A, B, C, repeating B's command would then find A retired by itself, and restart B from
   A's state. The id of a retired record therefore includes its manifest key.
 - Two `run` stores named `.lockstep` in different directories look like one job that has moved, which disables the check of relative paths. The inherited manifest loses that path.
+- Treating the audit trail as a savepoint does made every successor's `audit` undecidable once its predecessor had dropped a late row.
 - Matching inherited topics by name would have started a topic of the same name in another Kafka cluster at offset 0. They match by id.
 
 ## Limits

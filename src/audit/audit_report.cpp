@@ -7,6 +7,7 @@
 #include <numeric>
 #include <set>
 
+#include "audit/predecessor_trails.h"
 #include "audit/record_spool.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/expired_audit.h"
@@ -144,8 +145,7 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
                              line));
     });
   };
-  ReadAuditTrail(store, job.record.job_id(), job.manifest, add_lines);
-  ReadExpiredPositions(store, job.record.job_id(), [&](const ExpiredRecord& expired) {
+  const auto add_expired_record = [&](const ExpiredRecord& expired) {
     const int64_t offset = GetOffset(expired.position);
     const Json record = {{"kind", expired.kind},
                          {"table", expired.table_name},
@@ -154,7 +154,13 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
                          {"row", expired.position - MakePosition(offset)},
                          {"is_expired", true}};
     add_lines(record.dump() + '\n');
-  });
+  };
+  const auto read_trail = [&](ObjectStore& trail_store, const proto::Manifest& checkpoint) {
+    ReadAuditTrail(trail_store, job.record.job_id(), checkpoint, add_lines);
+    ReadExpiredPositions(trail_store, job.record.job_id(), add_expired_record);
+  };
+  read_trail(store, job.manifest);
+  for (const PredecessorTrail& trail : ListPredecessorTrails(job.record)) read_trail(*trail.store, trail.checkpoint);
   for (const Json& record : ListAppendedSkips(job.manifest, plan.logical_plan)) add_lines(record.dump() + '\n');
 
   std::map<int64_t, PartitionTotals> totals = CountPartitionRecords(job.manifest, plan.logical_plan);

@@ -160,7 +160,8 @@ void PrintTotals(const AuditTotals& totals, uint64_t checkpoint_id, bool prints_
   fmt::print("{}At checkpoint {}.\n", FormatTable(rows), checkpoint_id);
   if (totals.unlisted_late_row_count == 0) return;
   fmt::print(
-      "cannot decide: the job has counted {} late rows whose entries precede its savepoint or have expired, so LATE "
+      "cannot decide: the job has counted {} late rows whose entries precede its savepoint, are in a missing store of "
+      "a predecessor or have expired, so LATE "
       "may be too low and ACCEPTED too high\n",
       totals.unlisted_late_row_count);
 }

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from background_process import RunningJob
+from event_jobs import list_audit_records
 from kafka_jobs import BOUNDED, describe_group, make_messages, read_file_ids, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
 from successor_jobs import SUCCESSOR_OPTIONS, create_source
@@ -68,13 +69,14 @@ def test_a_job_returns_to_the_store_in_which_it_was_retired(topic, tmp_path):
     run_until_window(tmp_path, format_job(topic), "totals", 10)
     stores = [".lockstep", "successor", "third", ".lockstep"]
     for index in (1, 2, 3):
-        topic.produce_seconds(range(15 + 10 * index, 25 + 10 * index))
+        topic.produce_seconds([0, *range(15 + 10 * index, 25 + 10 * index)])  # The first record is late.
         options = ["--store", stores[index], "--predecessor", stores[index - 1]]
         run_until_window(tmp_path, format_job(topic), "totals", 10 + 10 * index, *options)
         if index == 2:
             assert "is retired" in read_refusal(tmp_path, *SUCCESSOR_OPTIONS)
     assert_whole_windows(tmp_path, "totals", [0, 10, 20, 30, 40])
     run_lockstep(tmp_path, "verify", "job.sql")
+    assert list_audit_records(tmp_path) == [("late", 0, offset) for offset in (25, 36, 47)]
 
 
 def test_a_refused_successor_and_a_dry_run_retire_nothing(topic, tmp_path):

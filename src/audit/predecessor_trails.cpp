@@ -1,0 +1,37 @@
+#include "audit/predecessor_trails.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "checkpoint/cluster_log.h"
+
+namespace lockstep {
+
+std::vector<PredecessorTrail> ListPredecessorTrails(proto::JobRecord job) {
+  std::vector<PredecessorTrail> trails;
+  // A job may have returned to an earlier store. The inherited manifest identifies its record in each.
+  std::set<std::string> visited_keys = {job.restored_manifest_key()};
+  while (job.has_predecessor() && job.restored_checkpoint_id() != 0) {
+    PredecessorTrail trail;
+    proto::LogEntry entry;
+    try {
+      trail.store = OpenObjectStore(job.predecessor().store_location());
+      entry = ReadLatestEntry(*trail.store);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot read the audit trail in '{}': {}", job.predecessor().store_location(), error.what());
+      break;
+    }
+    const proto::JobRecord* predecessor = FindJob(entry, job.predecessor().name());
+    if (predecessor == nullptr || predecessor->job_id() != job.job_id() ||
+        !visited_keys.insert(predecessor->restored_manifest_key()).second) {
+      break;
+    }
+    trail.checkpoint.set_checkpoint_id(job.restored_checkpoint_id());
+    trails.push_back(std::move(trail));
+    job = *predecessor;
+  }
+  return trails;
+}
+
+}  // namespace lockstep
