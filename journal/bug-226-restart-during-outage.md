@@ -26,3 +26,7 @@ No rule can separate the two cases. If the current store has published only to t
 Recording each checkpoint in every sink would separate them only if no sink may publish while another is down, which is the same stall without a restart. Running without publishing is safe, but commits no row either.
 
 **Test.** `tests/integration/cluster/test_restart_during_outage.py`. Its cases `watermark_order` and `stateless` fail at commit 897b4eb, and `sink` is still marked.
+
+**The operator's assertion.** Only the operator knows that no other copy has run, so `--trust-store` states it, and the failed attempt above now applies behind that option.
+Reachable sinks are still checked. The record loses the flag with the next attempt, so a later copy of the store does not inherit it. The default still waits, and the bug stays listed.
+The test is `test_trusted_store_resumes_while_a_sink_is_unreachable`.

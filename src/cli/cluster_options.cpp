@@ -42,6 +42,8 @@ void JobArguments::AddTo(CLI::App& command) {
       ->type_name("NAME")
       ->needs(predecessor);
   command.add_flag("--trial", is_trial, "Retire no predecessor, and commit no offsets to consumer groups");
+  command.add_flag("--trust-store", trusts_store,
+                   "Resume although a sink is unreachable: no other copy of the job has run since its last checkpoint");
   command.add_option("--batch-size", batch_size, "The average rows of a table per node and epoch")
       ->check(CLI::Range(1, INT32_MAX).description(""));
 }
@@ -58,6 +60,7 @@ proto::JobSpec JobArguments::CreateSpec() const {
   spec.set_allows_changes(allows_changes);
   const std::filesystem::path directory = ParseDirectoryLocation(savepoint_location).value_or("");
   spec.set_savepoint_location(directory.empty() ? savepoint_location : std::filesystem::absolute(directory).string());
+  spec.set_trusts_store(trusts_store);
   spec.set_role(is_trial ? proto::TRIAL : proto::PRODUCTION);
   if (!predecessor_store.empty()) {
     spec.mutable_predecessor()->set_store_location(predecessor_store);

@@ -25,6 +25,7 @@ struct JobArguments {
   std::string predecessor_store;
   std::string predecessor_name;
   bool is_trial = false;
+  bool trusts_store = false;
 
   void AddTo(CLI::App& command);
 

@@ -21,6 +21,11 @@ std::string DecodeString(const std::string& key, const nlohmann::json& value) {
   return value.get<std::string>();
 }
 
+bool DecodeBoolean(const std::string& key, const nlohmann::json& value) {
+  if (!value.is_boolean()) throw PlanError("field '{}' must be true or false", key);
+  return value.get<bool>();
+}
+
 }  // namespace
 
 void ResolveCheckpointInterval(const LogicalPlan& plan, proto::JobSpec& spec) {
@@ -45,6 +50,7 @@ nlohmann::json EncodeSubmission(const proto::JobSpec& spec) {
                          {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
   if (spec.checkpoint_interval_ms() != 0) body["checkpoint_interval_ms"] = spec.checkpoint_interval_ms();
   if (spec.role() == proto::TRIAL) body["role"] = "trial";
+  if (spec.trusts_store()) body["trust_store"] = true;
   if (spec.has_predecessor()) {
     body.update(
         {{"predecessor", spec.predecessor().store_location()}, {"predecessor_name", spec.predecessor().name()}});
@@ -66,8 +72,9 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
     } else if (key == "checkpoint_interval_ms") {
       spec.set_checkpoint_interval_ms(DecodeInteger(key, value, 1, kMaxCheckpointIntervalMs));
     } else if (key == "allow_changes") {
-      if (!value.is_boolean()) throw PlanError("field 'allow_changes' must be true or false");
-      spec.set_allows_changes(value.get<bool>());
+      spec.set_allows_changes(DecodeBoolean(key, value));
+    } else if (key == "trust_store") {
+      spec.set_trusts_store(DecodeBoolean(key, value));
     } else if (key == "from_savepoint") {
       spec.set_savepoint_location(DecodeString(key, value));
     } else if (key == "predecessor") {

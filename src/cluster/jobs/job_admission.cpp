@@ -196,6 +196,7 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manif
   record.set_state(proto::JobRecord::RUNNING);
   record.set_attempt_id(0);
   record.set_admission_id(ComputeChecksum(manifest_key));
+  record.set_trusts_store(spec.trusts_store());
   record.clear_error();
   handover.RetirePredecessor(store, record);
   const std::string refusals = DescribeRefusals(plan.logical_plan);

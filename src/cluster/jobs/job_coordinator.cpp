@@ -147,8 +147,7 @@ void JobCoordinator::LoadManifest() {
 
 void JobCoordinator::ClaimSinks() {
   sink_claims_.ClaimSinks(
-      job_.plan, GetRecord().job_id(), job_.manifest, attempt_scope_, [this] { RecordAttempt(); },
-      CreateFailureHandler());
+      job_.plan, GetRecord(), job_.manifest, attempt_scope_, [this] { RecordAttempt(); }, CreateFailureHandler());
 }
 
 void JobCoordinator::RecordAttempt() {
@@ -156,6 +155,7 @@ void JobCoordinator::RecordAttempt() {
   record.set_attempt_id(log_.IssueId());
   record.set_branch_id(context_.member.node_id());
   sink_claims_.RecordDestinations(record);
+  record.clear_trusts_store();
   if (record.has_unsaved_work()) record.set_recovery_count(record.recovery_count() + 1);
   record.set_has_unsaved_work(true);
   record.set_is_drained(false);

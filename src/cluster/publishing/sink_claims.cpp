@@ -1,5 +1,7 @@
 #include "cluster/publishing/sink_claims.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "checkpoint/history.h"
@@ -26,19 +28,41 @@ void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifes
 }
 
 void SinkClaims::AdoptClaims(const proto::JobRecord& job) {
-  for (const proto::SinkDestination& entry : job.destinations()) {
-    destinations_[entry.table_index()] = {.id = entry.id()};
-    is_direct_by_table_[entry.table_index()] = entry.is_direct();
-  }
+  for (const proto::SinkDestination& destination : job.destinations()) AdoptClaim(destination);
 }
 
-void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, const std::string& job_id,
+void SinkClaims::AdoptClaim(const proto::SinkDestination& destination) {
+  destinations_[destination.table_index()] = {.id = destination.id()};
+  is_direct_by_table_[destination.table_index()] = destination.is_direct();
+  adopted_indexes_.insert(destination.table_index());
+}
+
+bool SinkClaims::AdoptMissingClaims(const PhysicalPlan& plan, const proto::JobRecord& job,
+                                    const proto::Manifest& manifest) {
+  if (manifest.has_before_change()) return false;
+  std::vector<proto::SinkDestination> missing_claims;
+  for (const auto& [table_index, sink] : plan.connectors.sinks) {
+    if (destinations_.contains(table_index)) continue;
+    const auto claim = std::ranges::find(job.destinations(), table_index, &proto::SinkDestination::table_index);
+    // The record may have the claim of an edit that was reverted before its first checkpoint.
+    if (claim == job.destinations().end() ||
+        std::ranges::count(manifest.spec().sink_locations(), claim->id(), &proto::SinkLocation::destination_id) == 0) {
+      return false;
+    }
+    missing_claims.emplace_back(*claim).clear_is_direct();  // A harmless option may have changed it.
+  }
+  for (const proto::SinkDestination& claim : missing_claims) AdoptClaim(claim);
+  return true;
+}
+
+void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, const proto::JobRecord& job,
                             const std::shared_ptr<const proto::Manifest>& manifest, const TaskScope& scope,
                             const Task& on_success, const FailureHandler& on_failure) {
   std::vector<Task> tasks;
   for (const auto& [table_index, sink] : plan->connectors.sinks) {
     if (destinations_.contains(table_index)) continue;
-    const SinkClaim claim{job_id, GetSavedHistory(*manifest), IsNewSink(*manifest, table_index), context_.random()};
+    const SinkClaim claim{job.job_id(), GetSavedHistory(*manifest), IsNewSink(*manifest, table_index),
+                          context_.random()};
     const auto result = std::make_shared<ClaimedDestination>();
     const Task record_result = scope_.Guard([this, table_index, result] {
       destinations_[table_index] = *result;
@@ -59,7 +83,14 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
     }
     on_success();
   };
-  scope.RunAllBlocking(std::move(tasks), check_claims, on_failure);
+  scope.RunAllBlocking(std::move(tasks), check_claims, [=, this](const proto::Failure& failure) {
+    // An unreachable sink may be the only one that shows the store to be a stale copy.
+    if (!job.trusts_store() || !IsTransient(failure) || !AdoptMissingClaims(*plan, job, *manifest)) {
+      return on_failure(failure);
+    }
+    spdlog::warn("job '{}' starts without checking an unreachable sink: {}", job.name(), failure.message());
+    check_claims();
+  });
 }
 
 // A baseline covers all tables of a destination, and only the claims tell which those are.
@@ -81,6 +112,7 @@ void SinkClaims::CheckMarkers(const PhysicalPlan& plan, const proto::Manifest& m
 void SinkClaims::CheckMergedFormats(const PhysicalPlan& plan) const {
   std::map<std::optional<uint64_t>, int> first_indexes;  // By destination id.
   for (const auto& [table_index, destination] : destinations_) {
+    if (adopted_indexes_.contains(table_index)) continue;
     const int first_index = first_indexes.try_emplace(destination.id, table_index).first->second;
     if (destinations_.at(first_index).merged_format == destination.merged_format) continue;
     throw JobError("the sinks `{}` and `{}` roll files in one path, so they need the same format",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/node_context.h"
 #include "connectors/sink_committer.h"
@@ -19,14 +20,17 @@ class SinkClaims {
   void AdoptClaims(const proto::JobRecord& job);
 
   // Calls one of the callbacks in `scope`. A claim that has succeeded is not repeated, or a job with many unreliable
-  // sinks would never start.
-  void ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, const std::string& job_id,
+  // sinks would never start. With `job.trusts_store()`, an unreachable sink keeps its earlier claim.
+  void ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, const proto::JobRecord& job,
                   const std::shared_ptr<const proto::Manifest>& manifest, const TaskScope& scope,
                   const Task& on_success, const FailureHandler& on_failure);
 
   void RecordDestinations(proto::JobRecord& job) const;
 
  private:
+  // Returns false, and adopts nothing, unless the last checkpoint had a claim of each sink that is still unclaimed.
+  bool AdoptMissingClaims(const PhysicalPlan& plan, const proto::JobRecord& job, const proto::Manifest& manifest);
+  void AdoptClaim(const proto::SinkDestination& destination);
   void CheckMergedFormats(const PhysicalPlan& plan) const;
   void CheckMarkers(const PhysicalPlan& plan, const proto::Manifest& manifest);
   void CheckNewSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const;
@@ -34,6 +38,7 @@ class SinkClaims {
   NodeContext& context_;
   std::map<int, ClaimedDestination> destinations_;  // By table index.
   std::map<int, bool> is_direct_by_table_;  // See SinkDestination.is_direct. An adopted claim has no merged_format.
+  std::set<int> adopted_indexes_;
   TaskScope scope_;
 };
 

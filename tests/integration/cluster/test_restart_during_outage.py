@@ -1,5 +1,6 @@
 """A query keeps committing if its job restarts while a table that the query does not use is unreachable."""
 
+import re
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from cluster_client import get_status
 from event_jobs import EVENT_COLUMNS, ObservedJob, count_committed_events, write_event_job
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options
 from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
 from outage_jobs import produce_events, run_interruptible_proxy
 from server_process import wait_until
 
@@ -57,6 +59,23 @@ def test_restarted_query_commits_while_another_table_is_unreachable(kafka, drive
                 return count_committed_events(tmp_path) == 3
 
             wait_until(has_second_window, "the second window")
+
+
+def test_trusted_store_resumes_while_a_sink_is_unreachable(kafka, driver, tmp_path):
+    topic = write_job_with_proxied_table(kafka, driver, tmp_path, "INSERT INTO others SELECT * FROM events", {})
+    with run_interruptible_proxy(kafka) as is_down:
+        with ObservedJob(tmp_path) as job:
+            job.wait_for_committed_events(1)
+            job.stop()
+        is_down.set()
+        produce_events(driver, topic, [0], [40])
+        with RunningJob(tmp_path, "--trust-store", "--nodes", 2) as job:
+            job.wait_until(lambda: count_committed_events(tmp_path) == 3, "the second window")
+            is_down.clear()
+            job.stop()
+        sink_topic = re.findall(r"'topic' = '([^']+)'", (tmp_path / "job.sql").read_text())[-1]
+        assert len(driver.consume(sink_topic)) == 4
+        run_lockstep(tmp_path, "verify", "job.sql")
 
 
 def test_stale_store_writes_nothing_while_the_only_sink_that_shows_it_is_unreachable(kafka, driver, tmp_path):
