@@ -45,3 +45,6 @@ These options were compared by argument. Only the chosen ones were built.
 `tests/integration/successors` kills a successor at each of its writes to MinIO, and races a resume against a handover between two clusters.
 `tests/integration/consumer_groups` has the triggers of bugs 401, 377 and 398. The life-cycle fuzzer's step `handover` races two successors and kills them. The simulator appends
 entries in a leader's term under all its faults; it has one store, so it runs no whole handover.
+
+60 fuzzer sequences with 56 handovers (34 accepted, 22 refused after a kill or a failure) and 1,500 simulated fault schedules found no violation. With release 0.3.0,
+`stop` exits with 0 in the test of bug 401, the job of bug 398 is still running after 60 s, and a new job starts at Lockstep's offsets.

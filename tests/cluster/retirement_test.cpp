@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+#include "common/bytes.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -67,6 +70,19 @@ TEST_F(RetirementTest, DoesNotHideAnElectionFromTheFormerLeader) {
   ASSERT_TRUE(AppendEntry(*store, elected_entry));
   RetireJob(*store, stopped_job, MakeSuccessor(1));
   EXPECT_FALSE(MergeRetirements(ReadLatestEntry(*store), leader_entry));
+}
+
+TEST_F(RetirementTest, IsRefusedUnderALeaderOfAnEarlierRelease) {
+  leader_entry.set_sequence(2);
+  leader_entry.mutable_leader()->set_node_id(1);
+  std::string content;
+  ByteWriter(content).Write<uint32_t>(/*format version*/ 2);
+  content += leader_entry.SerializeAsString();
+  std::string header = "LKSP";
+  ByteWriter(header).Write(ComputeChecksum(content));
+  ASSERT_TRUE(CreateObject(*store, GetLogKey(2), header + content));
+  EXPECT_THROW(RetireJob(*store, stopped_job, MakeSuccessor(1)), PlanError);
+  EXPECT_EQ(ReadLatestEntry(*store).sequence(), 2);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ def test_trusted_store_resumes_while_a_sink_is_unreachable(kafka, driver, tmp_pa
             is_down.clear()
             job.stop()
         sink_topic = re.findall(r"'topic' = '([^']+)'", (tmp_path / "job.sql").read_text())[-1]
-        assert len(driver.consume(sink_topic)) == 4
+        assert len(driver.consume(sink_topic)) == 3 + 4  # The topic's initial records, and the job's rows.
         run_lockstep(tmp_path, "verify", "job.sql")
 
 

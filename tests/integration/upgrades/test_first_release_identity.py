@@ -74,6 +74,14 @@ def test_unchanged_job_resumes(job_name, tmp_path):
     assert int(row.split(b",")[1]) == (EVENT_COUNT if job_name == "plain" else EVENT_COUNT // 3)
 
 
+def test_successor_inherits_the_state(tmp_path):
+    restore_job(tmp_path, "plain")
+    run_lockstep(tmp_path, "run", "job.sql", "--store", "successor", "--predecessor", ".lockstep")
+    [row] = read_committed_rows(tmp_path / "output")["totals"]
+    assert int(row.split(b",")[1]) == EVENT_COUNT
+    assert "is retired" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
+
+
 def test_query_does_not_adopt_the_state_of_another_key(tmp_path):
     restore_job(tmp_path, "similar-keys")
     refusal = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
