@@ -1,6 +1,5 @@
 """A query keeps committing if its job restarts while a table that the query does not use is unreachable."""
 
-import re
 import shutil
 
 import pytest
@@ -62,7 +61,9 @@ def test_restarted_query_commits_while_another_table_is_unreachable(kafka, drive
 
 
 def test_trusted_store_resumes_while_a_sink_is_unreachable(kafka, driver, tmp_path):
-    topic = write_job_with_proxied_table(kafka, driver, tmp_path, "INSERT INTO others SELECT * FROM events", {})
+    sink_topic = create_topic(driver)
+    statement = "INSERT INTO others SELECT * FROM events"
+    topic = write_job_with_proxied_table(kafka, driver, tmp_path, statement, {"topic": sink_topic})
     with run_interruptible_proxy(kafka) as is_down:
         with ObservedJob(tmp_path) as job:
             job.wait_for_committed_events(1)
@@ -73,8 +74,7 @@ def test_trusted_store_resumes_while_a_sink_is_unreachable(kafka, driver, tmp_pa
             job.wait_until(lambda: count_committed_events(tmp_path) == 3, "the second window")
             is_down.clear()
             job.stop()
-        sink_topic = re.findall(r"'topic' = '([^']+)'", (tmp_path / "job.sql").read_text())[-1]
-        assert len(driver.consume(sink_topic)) == 3 + 4  # The topic's initial records, and the job's rows.
+        assert len(driver.consume(sink_topic)) == 4
         run_lockstep(tmp_path, "verify", "job.sql")
 
 

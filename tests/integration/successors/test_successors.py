@@ -141,6 +141,8 @@ def test_a_successor_with_another_query_replays_its_lookback(topic, tmp_path):
     topic.produce_seconds(range(25, 35))
     run_until_window(tmp_path, first_sql, "totals", 20)
     topic.produce_seconds(range(35, 45))
+    (tmp_path / "job.sql").write_text(second_sql.replace("earliest-offset", "latest-offset"))
+    assert "scan.startup" in read_refusal(tmp_path, "--store", "late-start", "--predecessor", ".lockstep")
     run_until_window(tmp_path, second_sql, "sums", 30, *SUCCESSOR_OPTIONS)
     assert_whole_windows(tmp_path, "totals", [0, 10, 20])
     assert_whole_windows(tmp_path, "sums", [30])
