@@ -88,14 +88,19 @@ StreamId AddResultRanks(const LogicalNode& node, StreamId input, StreamBuilder& 
   return builder.AddTransform(input, description, description, [&] { return std::make_shared<RankTransform>(rank); });
 }
 
-bool HasSingleWindowOrder(const LogicalPlan& plan, int sink_index) {
+std::vector<const LogicalNode*> ListSinkBranches(const LogicalPlan& plan, int sink_index) {
   std::vector<const LogicalNode*> branches;
   for (const Query& query : plan.queries) {
     if (query.sink->table_index == sink_index) CollectBranches(*query.root, branches);
   }
+  return branches;
+}
+
+bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index) {
+  const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, sink_index);
   std::set<int> table_indexes;
   for (const LogicalNode* branch : branches) {
-    if (!IsStateful(*branch) || !FindRankColumns(*branch).window) return false;
+    if (!IsStateful(*branch) || HasOperation<IntervalJoinNode>(*branch)) return false;
     const std::vector<const LogicalNode*> scans = CollectScans(*branch);
     if (scans.size() > 1 && branches.size() > 1) return false;
     table_indexes.insert(std::get<ScanNode>(scans.front()->operation).table->table_index);

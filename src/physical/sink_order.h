@@ -9,8 +9,11 @@ namespace lockstep {
 // Returns a stream with the rows of `input`, the output of the stateful `node`, and with their ranks.
 StreamId AddResultRanks(const LogicalNode& node, StreamId input, StreamBuilder& builder);
 
-// Whether all rows of the sink are results of windows that one watermark fires. A row can then wait for that watermark
-// without waiting for more input.
-bool HasSingleWindowOrder(const LogicalPlan& plan, int sink_index);
+// Returns the last stateful node, or else the scan, of each branch of the sink's queries.
+std::vector<const LogicalNode*> ListSinkBranches(const LogicalPlan& plan, int sink_index);
+
+// Whether one watermark fires all rows of the sink, each when it reaches the row's rank. A row can then wait for that
+// watermark without waiting for more input.
+bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index);
 
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 
 #include "runtime/cut_coordinator.h"
 #include "runtime/execution/epoch_executor.h"
+#include "runtime/input/cut_alignment.h"
 #include "runtime/input/pipeline_input.h"
 #include "runtime/input/state_inheritance.h"
 #include "runtime/input/step_merger.h"
@@ -210,6 +211,7 @@ class EpochProtocol {
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
     if (ShouldDeferEpoch(report)) return scheduler_.WakeAt(report_deadline_);
     for (const StepMerger& merger : step_mergers_) merger.AlignCuts(report);
+    cut_alignment_.AlignCuts(report);
     if (std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
       plan->is_draining = is_input_paused_;
       plan->holds_results = holds_results_;
@@ -249,6 +251,7 @@ class EpochProtocol {
   EngineHost& host_;
   const Topology topology_;
   const DataflowGraph graph_;
+  const CutAlignment cut_alignment_{graph_};
   CutCoordinator coordinator_;
   FlowLimits limits_;
   EpochExecutor executor_;

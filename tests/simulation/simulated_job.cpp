@@ -27,15 +27,14 @@ std::string DescribeDifference(const std::vector<std::string>& rows, const std::
 
 TopicOptions DrawTopicOptions(Scheduler& scheduler, const LogicalPlan& plan, int table_index, bool has_punctual_input) {
   TopicOptions options{scheduler.DrawChoice<uint32_t>({1, 2, 3, 7}), scheduler.DrawChance(0.5)};
-  if (HasSingleWindowOrder(plan, table_index)) options.max_disorder_ms = 0;
-  size_t scan_count = 0;
-  for (const Query& query : plan.queries) {
-    if (query.sink->table_index != table_index) continue;
-    if (ContainsStatefulNode(*query.root)) return options;
-    scan_count += CollectScans(*query.root).size();
-  }
-  options.keeps_input_order = scan_count == 1;
-  if (scan_count == 1 && has_punctual_input) options.max_disorder_ms = 1000;
+  const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, table_index);
+  // A temporal join also emits late rows.
+  const auto is_temporal_join = [](const LogicalNode* node) { return HasOperation<TemporalJoinNode>(*node); };
+  if (IsFiredInRankOrder(plan, table_index) && std::ranges::none_of(branches, is_temporal_join))
+    options.max_disorder_ms = 0;
+  if (std::ranges::any_of(branches, [](const LogicalNode* node) { return IsStateful(*node); })) return options;
+  options.keeps_input_order = branches.size() == 1;
+  if (has_punctual_input) options.max_disorder_ms = 1000;
   return options;
 }
 

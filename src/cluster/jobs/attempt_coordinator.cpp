@@ -260,6 +260,9 @@ void AttemptCoordinator::RecordPositions() {
 
 void AttemptCoordinator::CheckDrained() {
   if (!is_draining_ || is_checkpointing_) return;
+  for (const proto::SinkLayout& layout : job_.manifest->pending().rbegin()->sink_layouts()) {
+    LOCKSTEP_CHECK(!layout.has_max_rank(), "the last checkpoint holds back rows of sink {}", layout.table_index());
+  }
   tracker_.Drain();
   if (tracker_.IsComplete() && offset_committer_.Drain()) scope_.Post(callbacks_.on_drained);
 }

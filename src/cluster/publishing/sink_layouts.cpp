@@ -105,8 +105,8 @@ void AddSinkLayouts(const PhysicalPlan& plan, const proto::Manifest& previous,
       watermark = std::max(watermark, published_rank);  // An added query can lower it.
       for (const auto& [checkpoint_id, held] : held_layouts) byte_count += held->staged_bytes();
     }
-    // Some shard may still owe rows of a window that precedes those which others have staged.
-    if (has_due_results && HasSingleWindowOrder(plan.logical_plan, table_index)) layout.set_max_rank(watermark);
+    // Some shard may still owe rows that precede those which others have staged.
+    if (has_due_results && IsFiredInRankOrder(plan.logical_plan, table_index)) layout.set_max_rank(watermark);
 
     layout.set_writer_count(std::min<uint64_t>({(byte_count + bytes_per_writer - 1) / bytes_per_writer, parts.size(),
                                                 std::max(layout.partition_count(), 1U), kMaxWriterCount}));

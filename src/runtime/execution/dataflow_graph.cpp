@@ -70,12 +70,23 @@ bool DataflowGraph::NeedsCuts(int pipeline_index) const {
   });
 }
 
-bool DataflowGraph::FeedsPartitionedSink(int pipeline_index) const {
+std::vector<const Sink*> DataflowGraph::ListPartitionedSinks(int pipeline_index) const {
+  std::vector<const Sink*> sinks;
   for (int index = 0; index < std::ssize(query_producers_); ++index) {
     if (GetSink(index).GetProperties().partitioner && HasPipelineSource(GetQueryProducers(index), pipeline_index))
-      return true;
+      sinks.push_back(&GetSink(index));
   }
-  return false;
+  return sinks;
+}
+
+bool DataflowGraph::IsTimestampOrder(int pipeline_index) const {
+  const auto can_gain_records = [&](int source_index) {
+    const SourceStep& step = GetStep<SourceStep>(source_index);
+    return step.pipeline_index == pipeline_index &&
+           !plan_->connectors.sources.at(step.table->table_index)->HasDeterministicOutliers();
+  };
+  return !NeedsCuts(pipeline_index) && !ListPartitionedSinks(pipeline_index).empty() &&
+         std::ranges::any_of(source_indexes_, can_gain_records);
 }
 
 int DataflowGraph::FindProducer(StreamId stream) const {

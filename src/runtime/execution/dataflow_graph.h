@@ -55,8 +55,10 @@ class DataflowGraph {
   bool IsConsumed(StreamId stream) const { return !GetConsumers(stream).empty(); }
   bool ReachesExchange(StreamId stream) const;  // Whether its rows go to an operator that is not local.
   bool NeedsCuts(int pipeline_index) const;     // Whether it feeds an operator, or a sink that needs watermarks.
-  // Whether the pipeline's rows reach a sink with a SinkPartitioner without passing an operator.
-  bool FeedsPartitionedSink(int pipeline_index) const;
+  // The sinks with a SinkPartitioner that the pipeline's rows reach without passing an operator.
+  std::vector<const Sink*> ListPartitionedSinks(int pipeline_index) const;
+  // Whether it reads live input that only such sinks need in order (TimestampOrderBuffer).
+  bool IsTimestampOrder(int pipeline_index) const;
 
   const Sink& GetSink(int query_index) const;
 

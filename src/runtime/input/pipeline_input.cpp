@@ -34,14 +34,6 @@ size_t CountPartitions(const DataflowGraph& graph, int pipeline_index, const Ass
   return partition_count;
 }
 
-bool CanGainRecords(const DataflowGraph& graph, int pipeline_index) {
-  return std::ranges::any_of(graph.source_indexes(), [&](int source_index) {
-    const SourceStep& step = graph.GetStep<SourceStep>(source_index);
-    return step.pipeline_index == pipeline_index &&
-           !graph.plan().connectors.sources.at(step.table->table_index)->HasDeterministicOutliers();
-  });
-}
-
 }  // namespace
 
 PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, const Assignment& assignment,
@@ -49,8 +41,7 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
                              TaskScheduler& scheduler, Environment& environment)
     : pipeline_index_(pipeline_index),
       is_canonical_order_(graph.NeedsCuts(pipeline_index)),
-      is_timestamp_order_(!is_canonical_order_ && graph.FeedsPartitionedSink(pipeline_index) &&
-                          CanGainRecords(graph, pipeline_index)),
+      is_timestamp_order_(graph.IsTimestampOrder(pipeline_index)),
       has_cuts_(is_canonical_order_ || is_timestamp_order_),
       limits_local_rows_(!has_cuts_ && (graph.max_expansion_factor() > 1 || graph.HasDataDependentExpansion())),
       is_append_order_(is_canonical_order_ && graph.plan().pipelines[pipeline_index].is_append_order),
