@@ -12,7 +12,6 @@ from event_jobs import format_event, write_event_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import FILE_SINK, consume_ids, create_topic, get_table_options, make_messages, read_file_ids, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from server_process import wait_until
 from shifted_clocks import CLOCK_SOURCE, HOUR_SECONDS, YEAR_SECONDS
@@ -75,7 +74,7 @@ def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink(kafka, driver, tmp_p
 
 
 @pytest.mark.usefixtures("require_micromamba")
-@pytest.mark.parametrize("timestamp_type", ["LogAppendTime", pytest.param("CreateTime", marks=mark_known_bug(370))])
+@pytest.mark.parametrize("timestamp_type", ["LogAppendTime", "CreateTime"])
 def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs(timestamp_type, tmp_path):
     with (
         KafkaCluster(tmp_path / "kafka", settings=AUTHORIZER_SETTINGS) as kafka,
@@ -100,6 +99,7 @@ def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_config
             wait_for_nodes(tmp_path, 1)
             submit_job(tmp_path, "job.sql")
             wait_until(has_row, "the row")
+        assert abs(driver.consume(topics[1])[0].timestamp / 1000 - time.time()) < HOUR_SECONDS / 6
 
 
 def test_node_whose_clock_is_behind_writes_current_kafka_timestamps(kafka, driver, tmp_path):

@@ -11,6 +11,17 @@ void BrokerClock::RecordAppendTime(int64_t append_time_ms, TimePoint request_tim
   sample_ = {append_time_ms, request_time, TimePoint::clock::now()};
 }
 
+void BrokerClock::SetEstimatedTime(std::optional<int64_t> time_ms) {
+  const std::scoped_lock lock(mutex_);
+  const TimePoint now = TimePoint::clock::now();
+  estimate_ = time_ms ? std::optional(Sample{*time_ms, now, now}) : std::nullopt;
+}
+
+bool BrokerClock::HasEstimate() const {
+  const std::scoped_lock lock(mutex_);
+  return estimate_.has_value();
+}
+
 bool BrokerClock::HasSample() const {
   const std::scoped_lock lock(mutex_);
   return sample_.has_value();
@@ -20,10 +31,11 @@ int64_t BrokerClock::GetTimeMs() const {
   using std::chrono::milliseconds;
   const std::scoped_lock lock(mutex_);
   const int64_t node_time_ms = GetKafkaTimestampNow();
-  if (!sample_ || sample_->append_time_ms < 0) return node_time_ms;
+  const std::optional<Sample>& sample = sample_ && sample_->append_time_ms >= 0 ? sample_ : estimate_;
+  if (!sample) return node_time_ms;
   const TimePoint now = TimePoint::clock::now();
-  return std::clamp(node_time_ms, sample_->append_time_ms + floor<milliseconds>(now - sample_->response_time).count(),
-                    sample_->append_time_ms + ceil<milliseconds>(now - sample_->request_time).count());
+  return std::clamp(node_time_ms, sample->append_time_ms + floor<milliseconds>(now - sample->response_time).count(),
+                    sample->append_time_ms + ceil<milliseconds>(now - sample->request_time).count());
 }
 
 }  // namespace lockstep

@@ -16,7 +16,11 @@ class BrokerClock {
   // topic does not use LogAppendTime; the node's clock then stands in.
   void RecordAppendTime(int64_t append_time_ms, TimePoint request_time);
 
+  // Stands in for the node's clock, until it is called with nothing, if the topic does not use LogAppendTime.
+  void SetEstimatedTime(std::optional<int64_t> time_ms);
+
   bool HasSample() const;
+  bool HasEstimate() const;
 
   // Returns the node's time in milliseconds since 1970, clamped to the interval in which the brokers' time must lie.
   int64_t GetTimeMs() const;
@@ -29,7 +33,8 @@ class BrokerClock {
   };
 
   mutable std::mutex mutex_;
-  std::optional<Sample> sample_;  // Guarded by `mutex_`.
+  std::optional<Sample> sample_;    // Guarded by `mutex_`.
+  std::optional<Sample> estimate_;  // Guarded by `mutex_`.
 };
 
 }  // namespace lockstep

@@ -1,10 +1,33 @@
 #include "connectors/kafka/sink/marker_log.h"
 
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
 #include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/client/topic_settings.h"
 #include "connectors/kafka/sink/uncommitted_fetch.h"
 #include "connectors/sink_errors.h"
 
 namespace lockstep {
+namespace {
+
+constexpr char kBarrierKey[] = "barrier";
+constexpr int64_t kEstimatePrecisionMs = 500;
+
+std::string EncodeBatch(const std::string& key, const nlohmann::json& value, int64_t timestamp_ms,
+                        ProducerIdentity producer) {
+  std::string body;
+  AppendNullableBytes(key, body);
+  AppendNullableBytes(value.dump(), body);
+  body.push_back(/*header count*/ 0);
+  RecordBatchBuilder builder;
+  builder.AddRecord(timestamp_ms, body);
+  return builder.Finish(KafkaCodec::kNone, producer, 0);
+}
+
+}  // namespace
 
 bool MarkerSnapshot::MayHaveAbortAfter(const Marker& marker) const {
   const auto abort = last_abort_offsets.find(marker.producer.id);
@@ -96,17 +119,56 @@ MarkerLog::MarkerLog(KafkaClient& client, TopicMetadata topic, BrokerClock& brok
 MarkerLog::~MarkerLog() = default;
 
 OutgoingBatch MarkerLog::MakeBatch(const std::string& key, const nlohmann::json& value, ProducerIdentity producer) {
-  std::string body;
-  AppendNullableBytes(key, body);
-  AppendNullableBytes(value.dump(), body);
-  body.push_back(/*header count*/ 0);
-  RecordBatchBuilder builder;
-  builder.AddRecord(broker_clock_.GetTimeMs(), body);
-  return {&topic_, 0, builder.Finish(KafkaCodec::kNone, producer, 0)};
+  return {&topic_, 0, EncodeBatch(key, value, broker_clock_.GetTimeMs(), producer)};
 }
 
 int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value) {
-  std::vector<OutgoingBatch> batches = {MakeBatch(key, value, {})};
+  try {
+    return WriteAtTime(key, value, broker_clock_.GetTimeMs());
+  } catch (const RejectedTimestampError& error) {
+    if (EstimateBrokerTime()) return WriteAtTime(key, value, broker_clock_.GetTimeMs());
+    throw JobError(
+        "{}. This node's clock differs from the brokers'; correct it, or set message.timestamp.type=LogAppendTime on "
+        "the marker topic '{}', and resume the job",
+        error.what(), topic_.name);
+  }
+}
+
+bool MarkerLog::IsTimestampAccepted(int64_t timestamp_ms) {
+  try {
+    WriteAtTime(kBarrierKey, nlohmann::json::object(), timestamp_ms);
+    return true;
+  } catch (const RejectedTimestampError&) {
+    return false;
+  }
+}
+
+// No response has the brokers' time, but the latest timestamp that they accept is a known lead ahead of it.
+bool MarkerLog::EstimateBrokerTime() {
+  int64_t max_lead_ms = INT64_MAX;
+  for (const auto& [key, text] : DescribeTopicSettings(
+           client_, topic_.name, {"message.timestamp.after.max.ms", "message.timestamp.difference.max.ms"})) {
+    if (int64_t value = 0; absl::SimpleAtoi(text, &value)) max_lead_ms = std::min(max_lead_ms, value);
+  }
+  int64_t rejected_ms = GetKafkaTimestampNow();
+  if (max_lead_ms >= rejected_ms) return false;
+  int64_t accepted_ms = rejected_ms - kEstimatePrecisionMs;
+  for (int64_t step_ms = kEstimatePrecisionMs; !IsTimestampAccepted(accepted_ms); step_ms *= 2) {
+    rejected_ms = std::exchange(accepted_ms, accepted_ms - step_ms);
+    if (accepted_ms < max_lead_ms) return false;
+  }
+  while (rejected_ms - accepted_ms > kEstimatePrecisionMs) {
+    const int64_t middle_ms = std::midpoint(accepted_ms, rejected_ms);
+    (IsTimestampAccepted(middle_ms) ? accepted_ms : rejected_ms) = middle_ms;
+  }
+  broker_clock_.SetEstimatedTime(accepted_ms - max_lead_ms);
+  spdlog::warn("this node's clock is {} s ahead of the brokers of topic '{}', whose time it uses instead",
+               (GetKafkaTimestampNow() - broker_clock_.GetTimeMs()) / 1000, topic_.name);
+  return true;
+}
+
+int64_t MarkerLog::WriteAtTime(const std::string& key, const nlohmann::json& value, int64_t timestamp_ms) {
+  std::vector<OutgoingBatch> batches = {{&topic_, 0, EncodeBatch(key, value, timestamp_ms, {})}};
   const auto request_time = std::chrono::steady_clock::now();
   ProduceBatches(client_, "", batches);
   broker_clock_.RecordAppendTime(batches.front().append_time_ms, request_time);
@@ -121,8 +183,10 @@ const MarkerSnapshot& MarkerLog::ReadFromStart() {
   if (std::exchange(has_started_read_, true)) {
     RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(client_, topic_); });
   }
+  // One of the clocks may have been corrected.
+  if (broker_clock_.HasEstimate() && IsTimestampAccepted(GetKafkaTimestampNow())) broker_clock_.SetEstimatedTime({});
   // A deposed leader can report an old high watermark, but cannot have a write acknowledged by every in-sync replica.
-  barrier_offset_ = Write("barrier", nlohmann::json::object());
+  barrier_offset_ = Write(kBarrierKey, nlohmann::json::object());
   has_retried_write_ = false;
   return ReadUntil(barrier_offset_);
 }

@@ -64,6 +64,11 @@ class MarkerLog {
   const MarkerSnapshot& ReadUntil(int64_t end_offset);
 
  private:
+  int64_t WriteAtTime(const std::string& key, const nlohmann::json& value, int64_t timestamp_ms);
+  bool IsTimestampAccepted(int64_t timestamp_ms);
+  // For a topic that rejects the node's time. Returns whether it has found the brokers' time.
+  bool EstimateBrokerTime();
+
   KafkaClient& client_;
   TopicMetadata topic_;
   BrokerClock& broker_clock_;

@@ -66,11 +66,13 @@ void ReadProduceResponse(WireReader& response, int16_t version, BatchesByTopic& 
 }
 
 void CheckProduceFailure(const ProduceFailure& failure) {
-  // MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_TIMESTAMP and INVALID_RECORD.
-  constexpr KafkaError kRejections[] = {KafkaError{10}, KafkaError{18}, KafkaError{32}, KafkaError{87}};
+  // MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE and INVALID_RECORD.
+  constexpr KafkaError kRejections[] = {KafkaError{10}, KafkaError{18}, KafkaError{87}};
+  constexpr KafkaError kInvalidTimestamp{32};
   try {
     CheckKafkaError(failure.error, failure.operation, failure.broker_message);
   } catch (const JobError& error) {
+    if (failure.error == kInvalidTimestamp) throw RejectedTimestampError("{}", error.what());
     if (std::ranges::count(kRejections, failure.error) != 0) throw RejectedBatchError("{}", error.what());
     throw;
   }

@@ -23,6 +23,11 @@ class RejectedBatchError : public JobError {
   using JobError::JobError;
 };
 
+class RejectedTimestampError : public RejectedBatchError {
+ public:
+  using RejectedBatchError::RejectedBatchError;
+};
+
 // Fetches the leaders of `topic` again. Throws JobError if it was deleted or recreated.
 void RefreshTopic(KafkaClient& client, TopicMetadata& topic);
 
