@@ -28,9 +28,11 @@ std::string DescribeDifference(const std::vector<std::string>& rows, const std::
 TopicOptions DrawTopicOptions(Scheduler& scheduler, const LogicalPlan& plan, int table_index, bool has_punctual_input) {
   TopicOptions options{scheduler.DrawChoice<uint32_t>({1, 2, 3, 7}), scheduler.DrawChance(0.5)};
   const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, table_index);
-  // A temporal join also emits late rows.
-  const auto is_temporal_join = [](const LogicalNode* node) { return HasOperation<TemporalJoinNode>(*node); };
-  if (IsFiredInRankOrder(plan, table_index) && std::ranges::none_of(branches, is_temporal_join))
+  const auto emits_late_rows = [](const LogicalNode* node) {
+    const auto* over = std::get_if<OverAggregateNode>(&node->operation);
+    return HasOperation<TemporalJoinNode>(*node) || (over != nullptr && over->frame.preceding);
+  };
+  if (IsFiredInRankOrder(plan, table_index) && std::ranges::none_of(branches, emits_late_rows))
     options.max_disorder_ms = 0;
   if (std::ranges::any_of(branches, [](const LogicalNode* node) { return IsStateful(*node); })) return options;
   options.keeps_input_order = branches.size() == 1;

@@ -8,6 +8,7 @@
 
 #include "checkpoint/manifest.h"
 #include "cluster/jobs/input_validation.h"
+#include "physical/sink_order.h"
 
 namespace lockstep {
 namespace {
@@ -95,6 +96,27 @@ bool HasRaisedWatermark(const proto::Manifest& previous, const proto::Manifest& 
   initial.set_delayed_step(kMinWatermark);
   if (saved == nullptr) saved = &initial;
   return current->watermark() > saved->watermark() || HasFollowedOtherTables(*saved, *current);
+}
+
+// Whether a stateless query has read rows of the table for a sink that publishes them in order.
+bool HasAdvancedOrderedSink(const PhysicalPlan& plan, const proto::Manifest& previous,
+                            const proto::Manifest& checkpoint, int table_index) {
+  const auto count_rows = [&](const proto::Manifest& manifest) {
+    uint64_t row_count = 0;
+    for (const proto::PartitionProgress& progress : manifest.progress()) {
+      if (progress.table_index() == table_index && !progress.is_ordered()) row_count += progress.row_count();
+    }
+    return row_count;
+  };
+  const auto scans_table = [&](const LogicalNode* branch) {
+    const auto* scan = std::get_if<ScanNode>(&branch->operation);
+    return scan != nullptr && scan->table->table_index == table_index;
+  };
+  return count_rows(checkpoint) > count_rows(previous) &&
+         std::ranges::any_of(plan.connectors.sinks, [&](const auto& item) {
+           return item.second->GetProperties().partitioner &&
+                  std::ranges::any_of(ListSinkBranches(plan.logical_plan, item.first), scans_table);
+         });
 }
 
 // A partition appears once for each pipeline in which it has ended.
@@ -212,7 +234,9 @@ bool HasPassedNewPartitions(const PhysicalPlan& plan, const proto::Manifest& pre
     if (ended_partitions.size() > ListEndedPartitions(previous, table_index).size()) {
       return source->FindExistingPartition(ended_partitions) || HasNewPartitions(*source, checkpoint, table_index);
     }
-    return HasRaisedWatermark(previous, checkpoint, table_index) && HasNewPartitions(*source, checkpoint, table_index);
+    return (HasRaisedWatermark(previous, checkpoint, table_index) ||
+            HasAdvancedOrderedSink(plan, previous, checkpoint, table_index)) &&
+           HasNewPartitions(*source, checkpoint, table_index);
   });
 }
 

@@ -18,7 +18,7 @@ bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest)
 
 // Whether `checkpoint` must be discarded. Since `previous`, it has raised a watermark or ended a partition of an
 // unbounded table, and that table has a partition that it lacks or has wrongly ended. That partition would have held
-// the watermark, and its records would now be late.
+// the watermark, and its records would now be late. The cut of a stateless query into a topic counts as a watermark.
 bool HasPassedNewPartitions(const PhysicalPlan& plan, const proto::Manifest& previous,
                             const proto::Manifest& checkpoint);
 

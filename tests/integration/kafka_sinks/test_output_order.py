@@ -91,6 +91,20 @@ def test_backlog_is_in_order_across_checkpoints_and_a_recovery(kafka, driver, tm
     assert measure_disorder_ms(partitions) == 0
 
 
+def test_rows_of_an_added_input_partition_precede_later_ones(kafka, driver, tmp_path):
+    topic, output_topic = create_topic(driver), create_topic(driver)
+    write_job(tmp_path, get_table_options(kafka, topic), get_table_options(kafka, output_topic), COLUMNS, COLUMNS)
+    with RunningJob(tmp_path) as job:
+        driver.produce(topic, [make_event(0, time.time_ns() // 10**6)])
+        wait_for_rows(job, driver, output_topic, 1)
+        driver.grow_topic(topic, 2)
+        for id_ in (1, ACTIVE_PARTITION_COUNT):
+            driver.produce(topic, [make_event(id_, time.time_ns() // 10**6)])
+            time.sleep(0.01)
+        wait_for_rows(job, driver, output_topic, 3)
+    assert measure_disorder_ms(consume_partitions(driver, output_topic)) == 0
+
+
 def test_wrong_timestamps_neither_hold_nor_reorder_a_partition(kafka, driver, tmp_path):
     topic, output_topic = write_copy_job(kafka, driver, tmp_path, 1)
     times_ms = [START_MS, 2**50, 0, time.time_ns() // 10**6, START_MS]
