@@ -4,11 +4,14 @@
 #include <memory>
 #include <queue>
 
+#include "checkpoint/stored_message.h"
+
 namespace lockstep {
 namespace {
 
 // A merged segment has the selected rows among so many bytes of the runs. Stored progress markers depend on it.
 constexpr uint64_t kInputBytesPerSegment = uint64_t{1} << 20;
+constexpr size_t kMinRunBufferBytes = size_t{16} << 10;
 
 // One pass over the merged runs. It is unusable after an exception.
 class RunMerger {
@@ -37,59 +40,95 @@ class RunMerger {
   // The key of a run's next row, and the run's index.
   using HeapEntry = std::pair<OutputKey, size_t>;
 
+  // Whole rows of a segment that did not fit into the buffer, and are read again.
+  struct Piece {
+    size_t size = 0;
+    uint64_t checksum = 0;
+  };
+
   struct Cursor {
-    size_t segment_index = 0;
-    size_t segment_offset = 0;  // Of the next row.
+    size_t next_segment_index = 0;
     OutputKey previous_key;
-    std::string buffer;  // Whole rows of the segment, or nothing.
-    size_t buffer_offset = 0;
+    std::string buffer;
+    size_t buffer_offset = 0;   // Of the next row.
+    std::vector<Piece> pieces;  // The rest of the segment, from its end backwards.
+    size_t piece_bytes = 0;
+
+    std::string_view GetBufferedRows() const { return std::string_view(buffer).substr(buffer_offset); }
   };
 
   // Takes rows from one run, starting with that of `key`, while it has the least key. Returns the key of its next row.
   std::optional<OutputKey> MergeRows(size_t run_index, OutputKey key, uint64_t end_bytes) {
     const StoredRun& run = input_.runs[run_index];
     Cursor& cursor = cursors_[run_index];
-    while (cursor.segment_index < run.segments.size()) {
-      const proto::Extent& extent = run.segments[cursor.segment_index];
-      if (cursor.buffer.empty()) FillBuffer(extent, cursor);
-      ByteReader reader(std::string_view(cursor.buffer).substr(cursor.buffer_offset));
+    if (cursor.next_segment_index == 0) OpenRun();
+    while (!cursor.GetBufferedRows().empty() || FillBuffer(run, cursor)) {
+      ByteReader reader(cursor.GetBufferedRows());
       const SortedRow row = ReadSortedRow(reader, cursor.previous_key);
-      LOCKSTEP_CHECK(key <= row.key, "rank {} follows rank {} in a run of '{}'", row.key.rank, key.rank, extent.key());
+      LOCKSTEP_CHECK(key <= row.key, "rank {} follows rank {} in run {}", row.key.rank, key.rank, run_index);
       key = row.key;
       if (key.rank > input_.max_rank) break;
       if (merged_bytes_ >= end_bytes || (!heap_.empty() && heap_.top() < HeapEntry(key, run_index))) return key;
       if (key.rank >= run.min_rank) AppendIfOwned(row);
-      const size_t size = cursor.buffer.size() - cursor.buffer_offset - reader.remaining().size();
+      const size_t size = cursor.GetBufferedRows().size() - reader.remaining().size();
       merged_bytes_ += size;
       cursor.buffer_offset += size;
-      cursor.segment_offset += size;
       cursor.previous_key = key;
-      if (reader.remaining().empty()) ReleaseBuffer(cursor);
-      if (cursor.segment_offset == extent.size()) cursor = {.segment_index = cursor.segment_index + 1};
     }
-    ReleaseBuffer(cursor);
+    SetBuffer({}, cursor);
+    --open_run_count_;
     return std::nullopt;
   }
 
-  void FillBuffer(const proto::Extent& extent, Cursor& cursor) {
-    const size_t max_size = std::max(options_.buffer_bytes - std::min(buffered_bytes_, options_.buffer_bytes),
-                                     options_.buffer_bytes / cursors_.size());
-    std::string segment = read_extent_(extent);
-    if (cursor.segment_offset == 0 && segment.size() <= max_size) {
-      cursor.buffer = std::move(segment);
-    } else {
-      const std::string_view rows = std::string_view(segment).substr(cursor.segment_offset);
-      ByteReader reader(rows);
-      do {
-        ReadSortedRow(reader, {});
-      } while (!reader.remaining().empty() && rows.size() - reader.remaining().size() < max_size);
-      cursor.buffer = rows.substr(0, rows.size() - reader.remaining().size());
-    }
-    cursor.buffer_offset = 0;
-    buffered_bytes_ += cursor.buffer.size();
+  void OpenRun() {
+    if (++open_run_count_ * run_buffer_bytes_ <= options_.buffer_bytes) return;
+    if (run_buffer_bytes_ <= kMinRunBufferBytes) return;
+    run_buffer_bytes_ = std::max(run_buffer_bytes_ / 2, kMinRunBufferBytes);
+    for (Cursor& cursor : cursors_) TrimBuffer(cursor);
   }
 
-  void ReleaseBuffer(Cursor& cursor) { buffered_bytes_ -= std::exchange(cursor.buffer, {}).size(); }
+  // Returns false at the end of the run.
+  bool FillBuffer(const StoredRun& run, Cursor& cursor) {
+    if (!cursor.pieces.empty()) {
+      proto::Extent extent = run.segments[cursor.next_segment_index - 1];
+      extent.set_offset(extent.offset() + extent.size() - cursor.piece_bytes);
+      extent.set_size(cursor.pieces.back().size);
+      extent.set_checksum(cursor.pieces.back().checksum);
+      cursor.pieces.pop_back();
+      cursor.piece_bytes -= extent.size();
+      SetBuffer(read_extent_(extent), cursor);
+    } else if (cursor.next_segment_index < run.segments.size()) {
+      cursor.previous_key = {};
+      SetBuffer(read_extent_(run.segments[cursor.next_segment_index++]), cursor);
+    } else {
+      return false;
+    }
+    TrimBuffer(cursor);
+    return true;
+  }
+
+  void TrimBuffer(Cursor& cursor) const {
+    if (cursor.buffer.size() <= run_buffer_bytes_) return;
+    std::vector<std::string_view> parts;
+    for (ByteReader reader(cursor.GetBufferedRows()); !reader.remaining().empty();) {
+      const char* begin = reader.remaining().data();
+      ReadSortedRow(reader, {});
+      const char* end = reader.remaining().data();
+      if (parts.empty() || std::cmp_greater(end - parts.back().data(), run_buffer_bytes_)) parts.emplace_back(begin, 0);
+      parts.back() = {parts.back().data(), end};
+    }
+    for (; parts.size() > 1; parts.pop_back()) {
+      cursor.pieces.push_back({parts.back().size(), ComputeChecksum(parts.back())});
+      cursor.piece_bytes += parts.back().size();
+    }
+    SetBuffer(parts.empty() ? std::string() : std::string(parts.front()), cursor);
+  }
+
+  // An assignment could keep the capacity of the old buffer.
+  static void SetBuffer(std::string bytes, Cursor& cursor) {
+    cursor.buffer.swap(bytes);
+    cursor.buffer_offset = 0;
+  }
 
   void AppendIfOwned(const SortedRow& row) {
     const proto::PartitionRange& range = input_.partitions;
@@ -114,7 +153,8 @@ class RunMerger {
   const ExtentReader& read_extent_;
   std::vector<Cursor> cursors_;  // By run index.
   std::priority_queue<HeapEntry, std::vector<HeapEntry>, std::greater<>> heap_;
-  size_t buffered_bytes_ = 0;
+  size_t open_run_count_ = 0;
+  size_t run_buffer_bytes_ = options_.buffer_bytes;
   uint64_t merged_bytes_ = 0;
   uint64_t unkeyed_row_count_ = 0;
   uint64_t segment_count_ = 0;

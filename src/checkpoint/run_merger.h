@@ -27,8 +27,8 @@ struct MergeInput {
 };
 
 struct MergeOptions {
-  // The merge holds at most twice this, one row of each run, and three segments. If that is less than a segment of each
-  // run with overlapping keys, it reads segments repeatedly.
+  // The runs with overlapping keys share it, but each gets at least 16 KiB and one row. The part of a segment that
+  // exceeds that share is read twice. The merge holds up to three segments besides.
   size_t buffer_bytes = size_t{16} << 20;
   bool writes_partition_keys = false;  // See OutputUnit::has_partition_keys.
 };

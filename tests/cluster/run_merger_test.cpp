@@ -6,6 +6,8 @@
 #include <map>
 #include <random>
 
+#include "checkpoint/stored_message.h"
+
 namespace lockstep {
 namespace {
 
@@ -60,11 +62,19 @@ class RunMergerTest : public testing::Test {
   void StoreRun(const SortedRun& run) {
     StoredRun stored{{run.description.first_rank(), run.description.first_epoch_number()}};
     for (const std::string& segment : run.segments) {
-      stored.segments.emplace_back().set_offset(segments_.size());
+      stored.segments.emplace_back().set_offset(object_.size());
+      stored.segments.back().set_checksum(ComputeChecksum(segment));
       stored.segments.back().set_size(segment.size());
-      segments_.push_back(segment);
+      object_ += segment;
     }
     runs_.emplace_back(run.description.partitions(), std::move(stored));
+  }
+
+  std::string ReadExtent(const proto::Extent& extent) const {
+    std::string bytes = object_.substr(extent.offset(), extent.size());
+    EXPECT_EQ(ComputeChecksum(bytes), extent.checksum());
+    read_bytes_ += bytes.size();
+    return bytes;
   }
 
   MergeInput SelectRuns(uint32_t writer_index, uint32_t writer_count) const {
@@ -77,7 +87,7 @@ class RunMergerTest : public testing::Test {
 
   std::vector<std::string> LoadSegments(const MergeInput& input, MergeOptions options) const {
     std::vector<std::string> segments;
-    const auto read_extent = [this](const proto::Extent& extent) { return segments_.at(extent.offset()); };
+    const auto read_extent = [this](const proto::Extent& extent) { return ReadExtent(extent); };
     for (const auto& load_segment : MergeRuns(input, options, read_extent)) segments.push_back(load_segment());
     return segments;
   }
@@ -91,7 +101,8 @@ class RunMergerTest : public testing::Test {
   }
 
   std::vector<TestRow> rows_;
-  std::vector<std::string> segments_;
+  std::string object_;
+  mutable uint64_t read_bytes_ = 0;
   std::vector<std::pair<proto::PartitionRange, StoredRun>> runs_;
 };
 
@@ -145,13 +156,20 @@ TEST_F(RunMergerTest, SegmentsDoNotDependOnTheBufferSize) {
     EXPECT_TRUE(LoadSegments(input, {buffer_bytes}) == LoadSegments(input, {})) << buffer_bytes << " bytes";
 }
 
+TEST_F(RunMergerTest, SmallBufferReadsEachByteAboutTwice) {
+  const MergeInput input = SelectRuns(0, 1);
+  LoadSegments(input, {.buffer_bytes = 200'000});
+  EXPECT_GT(read_bytes_, input.CountBytes() * 3 / 2);
+  EXPECT_LT(read_bytes_, input.CountBytes() * 5 / 2);
+}
+
 TEST_F(RunMergerTest, SegmentsCanBeLoadedInAnyOrderAndAfterAFailedRead) {
   const MergeInput input = SelectRuns(0, 1);
   const std::vector<std::string> expected_segments = LoadSegments(input, {});
   int read_count = 0;
   const auto loaders = MergeRuns(input, {}, [&](const proto::Extent& extent) {
     if (++read_count == 3) throw TransientError("the store is unavailable");
-    return segments_.at(extent.offset());
+    return ReadExtent(extent);
   });
   EXPECT_THROW(loaders.at(0)(), TransientError);
   for (const size_t index : {0, 3, 3, 1, 4}) EXPECT_TRUE(loaders.at(index)() == expected_segments[index]) << index;
