@@ -22,7 +22,7 @@ struct RowGroup {
 
 class RunBuilder {
  public:
-  explicit RunBuilder(proto::PartitionRange partitions) {
+  RunBuilder(proto::PartitionRange partitions, size_t expected_bytes) : expected_bytes_(expected_bytes) {
     *run_.description.mutable_partitions() = std::move(partitions);
   }
 
@@ -32,7 +32,7 @@ class RunBuilder {
       run_.description.set_first_epoch_number(row.key.epoch_number);
     }
     if (run_.segments.empty() || run_.segments.back().size() + row.staged_bytes.size() > kSegmentBytes) {
-      run_.segments.emplace_back();
+      run_.segments.emplace_back().reserve(std::min(expected_bytes_, kSegmentBytes));
       last_key_ = {};
     }
     ByteWriter writer(run_.segments.back());
@@ -51,6 +51,7 @@ class RunBuilder {
   }
 
  private:
+  size_t expected_bytes_;
   SortedRun run_;
   OutputKey last_key_;
 };
@@ -80,7 +81,7 @@ void AppendRuns(const std::vector<RowGroup>& groups, size_t byte_count, const Si
   std::vector<uint32_t> run_indexes;  // By partition.
   for (uint32_t index = 0; index < run_count; ++index) {
     const proto::PartitionRange range = MakePartitionRange(partition_count, index, run_count);
-    builders.emplace_back(range);
+    builders.emplace_back(range, byte_count / run_count * 5 / 4);
     run_indexes.resize(run_count == 1 ? partition_count : range.end(), index);
   }
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {

@@ -8,7 +8,8 @@ from collections import Counter, defaultdict
 import pytest
 from background_process import RunningJob
 from kafka_driver import Message
-from kafka_jobs import BOUNDED, create_topic, get_table_options, write_job
+from kafka_jobs import create_topic, get_table_options, write_job
+from lockstep_command import run_lockstep
 
 pytestmark = pytest.mark.xdist_group("output_order")
 
@@ -117,18 +118,26 @@ def test_wrong_timestamps_neither_hold_nor_reorder_a_partition(kafka, driver, tm
         assert ids == list(range(partition, 600, ACTIVE_PARTITION_COUNT))
 
 
-def test_window_results_are_in_window_order(kafka, driver, tmp_path):
-    """The end of the input fires 300 windows at once, so checkpoints find the shards at different windows."""
-    topic, output_topic = create_input_topic(driver), create_topic(driver, 3)
+def test_window_results_are_in_window_order_through_a_kill_and_a_savepoint(kafka, driver, tmp_path):
+    """One watermark fires 300 windows, so checkpoints find the shards at different windows and hold rows back."""
+    topic = create_topic(driver, ACTIVE_PARTITION_COUNT, settings={"retention.ms": -1})
+    output_topic = create_topic(driver, 3)
     driver.produce(topic, [make_event(id_, START_MS) for id_ in range(500)])
     columns = f"{COLUMNS}, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts"
     query = """SELECT id, window_end, COUNT(*)
         FROM HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)
         GROUP BY id, window_start, window_end"""
-    source, sink = get_table_options(kafka, topic) | BOUNDED, get_table_options(kafka, output_topic)
-    write_job(tmp_path, source, sink | KEY_OPTIONS, columns, "id INT, window_end TIMESTAMP(3), n BIGINT", query)
+    source, sink = get_table_options(kafka, topic), get_table_options(kafka, output_topic) | KEY_OPTIONS
+    write_job(tmp_path, source, sink, columns, "id INT, window_end TIMESTAMP(3), n BIGINT", query)
     with RunningJob(tmp_path, "--nodes", 3, "--checkpoint-interval", "10ms") as job:
-        job.wait_for_exit(0)
+        job.wait_for_checkpoints(2)
+        driver.produce(topic, [make_event(id_, START_MS + 600_000) for id_ in range(ACTIVE_PARTITION_COUNT)])
+        job.wait_until(lambda: any(driver.list_end_offsets(output_topic, "read_uncommitted")), "the first rows")
+    run_lockstep(tmp_path, "verify", "job.sql")
+    run_lockstep(tmp_path, "savepoint", "create", "job", "savepoint")
+    with RunningJob(tmp_path, "--nodes", 2, "--from-savepoint", "savepoint", "--store", "new-store") as job:
+        wait_for_rows(job, driver, output_topic, 500 * 300)
+        job.stop()
     partitions = consume_partitions(driver, output_topic)
     assert Counter(list_ids(partitions)) == dict.fromkeys(range(500), 300)
     for rows in partitions:
