@@ -8,9 +8,8 @@ namespace {
 
 // A merge holds one segment of each run whose keys it has reached.
 constexpr size_t kSegmentBytes = size_t{1} << 20;
-// Each run costs its writer a read.
-constexpr size_t kMinRunBytes = size_t{256} << 10;
-constexpr size_t kMinDividedGroupBytes = size_t{4} << 10;
+// Rows without a partition key that share an output key are divided among the runs if they exceed this part of one.
+constexpr size_t kMinKeysPerRun = 16;
 // So much exists twice while it is sorted.
 constexpr size_t kMaxSortedBytes = size_t{12} << 20;
 
@@ -73,10 +72,10 @@ std::vector<RowGroup> ListSortedGroups(std::span<const OutputSegment> output, co
 }
 
 void AppendRuns(const std::vector<RowGroup>& groups, size_t byte_count, const SinkPartitioner& partitioner,
-                int node_index, std::vector<SortedRun>& runs) {
+                const SortOptions& options, std::vector<SortedRun>& runs) {
   const uint32_t partition_count = std::max(partitioner.GetPartitionCount(), 1U);
   const auto run_count = static_cast<uint32_t>(
-      std::clamp<size_t>(byte_count / kMinRunBytes, 1, std::min(partition_count, kMaxWriterCount)));
+      std::clamp<size_t>(byte_count / options.min_run_bytes, 1, std::min(partition_count, kMaxWriterCount)));
   std::vector<RunBuilder> builders;
   std::vector<uint32_t> run_indexes;  // By partition.
   for (uint32_t index = 0; index < run_count; ++index) {
@@ -84,19 +83,25 @@ void AppendRuns(const std::vector<RowGroup>& groups, size_t byte_count, const Si
     builders.emplace_back(range, byte_count / run_count * 5 / 4);
     run_indexes.resize(run_count == 1 ? partition_count : range.end(), index);
   }
-  for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
-    const auto& [key, group_bytes] = groups[group_index];
-    for (size_t offset = 0; offset < group_bytes.size();) {
-      const std::string_view bytes = partitioner.GetFirstRow(group_bytes.substr(offset));
-      const std::optional<uint32_t> partition_key = partitioner.ComputePartitionKey(bytes, node_index);
-      SortedRow row{key, partition_key.value_or(0), partition_key.has_value(), bytes};
-      if (!row.is_keyed && run_count > 1) {
-        // The merge takes equal keys run by run, so the run index must not decrease within a group.
-        row.partition_key = group_bytes.size() < kMinDividedGroupBytes ? group_index % partition_count
-                                                                       : offset * partition_count / group_bytes.size();
+  size_t key_count = 0;
+  for (auto group = groups.begin(); group != groups.end(); ++key_count) {
+    auto key_end = group;
+    size_t key_bytes = 0;
+    for (; key_end != groups.end() && key_end->key == group->key; ++key_end) key_bytes += key_end->staged_bytes.size();
+    // The merge takes the rows of one output key run by run, so their run index must not decrease.
+    const auto choose_partition = [&](size_t offset) -> uint32_t {
+      if (key_bytes < options.min_run_bytes / kMinKeysPerRun) return key_count % partition_count;
+      return offset * partition_count / key_bytes;
+    };
+    for (size_t offset = 0; group != key_end; ++group) {
+      for (std::string_view remaining = group->staged_bytes; !remaining.empty();) {
+        const std::string_view bytes = partitioner.GetFirstRow(remaining);
+        const std::optional<uint32_t> key = partitioner.ComputePartitionKey(bytes, options.node_index);
+        const SortedRow row{group->key, key ? *key : choose_partition(offset), key.has_value(), bytes};
+        builders[run_indexes[row.partition_key % partition_count]].AddRow(row);
+        remaining.remove_prefix(bytes.size());
+        offset += bytes.size();
       }
-      builders[run_indexes[row.partition_key % partition_count]].AddRow(row);
-      offset += bytes.size();
     }
   }
   for (RunBuilder& builder : builders) builder.Finish(runs);
@@ -128,7 +133,7 @@ SortedRow ReadSortedRow(ByteReader& reader, OutputKey previous_key) {
 }
 
 std::vector<SortedRun> SortOutput(std::vector<OutputSegment> output, const SinkPartitioner& partitioner,
-                                  int node_index) {
+                                  const SortOptions& options) {
   std::vector<SortedRun> runs;
   for (auto next = output.begin(); next != output.end();) {
     std::vector<OutputSegment> segments;
@@ -136,7 +141,7 @@ std::vector<SortedRun> SortOutput(std::vector<OutputSegment> output, const SinkP
     for (; next != output.end() && byte_count < kMaxSortedBytes; ++next) {
       byte_count += segments.emplace_back(std::move(*next)).staged_bytes.size();
     }
-    AppendRuns(ListSortedGroups(segments, partitioner), byte_count, partitioner, node_index, runs);
+    AppendRuns(ListSortedGroups(segments, partitioner), byte_count, partitioner, options, runs);
   }
   return runs;
 }

@@ -40,8 +40,14 @@ struct SortedRun {
   std::vector<std::string> segments;
 };
 
-// Sorts the rows of `output`, keeping the order of equal keys, and divides them by partition if they are many.
+struct SortOptions {
+  int node_index = 0;
+  size_t min_run_bytes = size_t{256} << 10;  // Each run costs its writer a read.
+};
+
+// Sorts the rows of `output`, and divides them by partition if they are many. Rows with equal output keys keep their
+// order, by run index and position, if they have one partition key or none.
 std::vector<SortedRun> SortOutput(std::vector<OutputSegment> output, const SinkPartitioner& partitioner,
-                                  int node_index);
+                                  const SortOptions& options);
 
 }  // namespace lockstep

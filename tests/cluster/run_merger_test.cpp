@@ -54,7 +54,7 @@ class RunMergerTest : public testing::Test {
         segment.keys.push_back({key, 1});
       }
       const TestPartitioner partitioner(std::array{kPartitionCount, 5U, 0U}[node_index]);
-      for (const SortedRun& run : SortOutput({segment}, partitioner, node_index)) StoreRun(run);
+      for (const SortedRun& run : SortOutput({segment}, partitioner, {node_index})) StoreRun(run);
     }
     std::ranges::sort(rows_);
   }
@@ -123,12 +123,12 @@ TEST_F(RunMergerTest, RowsWithoutAKeyKeepTheirOrderAndReachEveryWriter) {
   runs_.clear();
   OutputSegment segment;
   uint64_t row_count = 0;
-  for (int64_t rank = 0; rank < 1000; ++rank) {
-    const auto [key, count] = segment.keys.emplace_back(RepeatedOutputKey{{rank}, rank % 100 == 0 ? 1000U : 5U});
+  for (int64_t group = 0; group < 1000; ++group) {
+    const auto [key, count] = segment.keys.emplace_back(RepeatedOutputKey{{group / 3}, group % 100 == 0 ? 1000U : 5U});
     for (size_t index = 0; index < count; ++index)
       ByteWriter(segment.staged_bytes).Write(TestRow{key, row_count++, kNoPartitionKey});
   }
-  for (const SortedRun& run : SortOutput({segment}, TestPartitioner(kPartitionCount), 0)) StoreRun(run);
+  for (const SortedRun& run : SortOutput({segment}, TestPartitioner(kPartitionCount), {})) StoreRun(run);
   size_t merged_row_count = 0;
   for (uint32_t index = 0; index < 3; ++index) {
     const std::vector<TestRow> rows = LoadRows(SelectRuns(index, 3));

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kBufferedObjectCount = 4;
 constexpr size_t kMemoryShareDivisor = 8 * kBufferedObjectCount;
 constexpr size_t kMinFlushBytes = size_t{1} << 20;
+constexpr size_t kRunsPerWriter = 64;
 constexpr size_t kMaxUploadCount = 4;
 constexpr size_t kUploadShareDivisor = 64;  // Of the memory limit.
 
@@ -22,7 +23,7 @@ std::unique_ptr<UploadQueue> CreateUploadQueue(std::shared_ptr<ObjectStore> stor
 }
 
 // Validates the rows, and sorts those of partitioned sinks. Blocks.
-OutputBuffers PrepareOutput(const PhysicalPlan& plan, int node_index,
+OutputBuffers PrepareOutput(const PhysicalPlan& plan, const SortOptions& options,
                             std::map<int, std::vector<OutputSegment>> output) {
   OutputBuffers buffers;
   for (auto& [destination, segments] : output) {
@@ -30,7 +31,7 @@ OutputBuffers PrepareOutput(const PhysicalPlan& plan, int node_index,
       const Sink& sink = *plan.connectors.sinks.at(destination);
       for (const OutputSegment& segment : segments) sink.GetCommitter().ValidateStaged(segment.staged_bytes);
       if (const auto& partitioner = sink.GetProperties().partitioner) {
-        buffers.runs[destination] = SortOutput(std::move(segments), *partitioner, node_index);
+        buffers.runs[destination] = SortOutput(std::move(segments), *partitioner, options);
         continue;
       }
     }
@@ -44,7 +45,7 @@ OutputBuffers PrepareOutput(const PhysicalPlan& plan, int node_index,
 PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
                        int node_index, size_t memory_limit, Callbacks callbacks)
     : plan_(std::move(plan)),
-      node_index_(node_index),
+      sort_options_{node_index, context.options.bytes_per_writer / kRunsPerWriter + 1},
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       writer_(std::make_shared<PartWriter>(
@@ -90,9 +91,9 @@ void PartStager::WriteSnapshot() {
   snapshots_.pop_front();
   CheckpointOutput output = TakeOutput(snapshot->checkpoint_id);
   scope_.RunBlocking(
-      [plan = plan_, writer = writer_, node_index = node_index_, snapshot,
+      [plan = plan_, writer = writer_, options = sort_options_, snapshot,
        segments = std::move(output.segments)]() mutable {
-        return writer->WriteSnapshot(*snapshot, PrepareOutput(*plan, node_index, std::move(segments)));
+        return writer->WriteSnapshot(*snapshot, PrepareOutput(*plan, options, std::move(segments)));
       },
       [this, snapshot, byte_count = output.byte_count](SavedPart part) {
         callbacks_.on_part_saved(*snapshot, std::move(part));
@@ -105,9 +106,9 @@ void PartStager::WriteOutput(uint64_t checkpoint_id) {
   is_writing_ = true;
   CheckpointOutput output = TakeOutput(checkpoint_id);
   scope_.RunBlocking(
-      [plan = plan_, writer = writer_, node_index = node_index_, checkpoint_id,
+      [plan = plan_, writer = writer_, options = sort_options_, checkpoint_id,
        segments = std::move(output.segments)]() mutable {
-        writer->WriteOutput(checkpoint_id, PrepareOutput(*plan, node_index, std::move(segments)));
+        writer->WriteOutput(checkpoint_id, PrepareOutput(*plan, options, std::move(segments)));
       },
       [this, byte_count = output.byte_count] { FinishWrite(byte_count); }, callbacks_.on_failure);
 }

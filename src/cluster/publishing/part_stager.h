@@ -42,7 +42,7 @@ class PartStager {
   void FinishWrite(size_t byte_count);
 
   std::shared_ptr<const PhysicalPlan> plan_;
-  int node_index_;
+  SortOptions sort_options_;
   size_t flush_bytes_;
   std::shared_ptr<PartWriter> writer_;
   Callbacks callbacks_;

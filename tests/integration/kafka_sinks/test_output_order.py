@@ -122,19 +122,20 @@ def test_window_results_are_in_window_order_through_a_kill_and_a_savepoint(kafka
     """One watermark fires 300 windows, so checkpoints find the shards at different windows and hold rows back."""
     topic = create_topic(driver, ACTIVE_PARTITION_COUNT, settings={"retention.ms": -1})
     output_topic = create_topic(driver, 3)
-    driver.produce(topic, [make_event(id_, START_MS) for id_ in range(500)])
-    columns = f"{COLUMNS}, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts"
+    driver.produce(topic, [make_event(id_, START_MS + 1000 * second) for second in range(300) for id_ in range(500)])
+    columns = f"{COLUMNS}, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts - INTERVAL '5' MINUTE"
     query = """SELECT id, window_end, COUNT(*)
-        FROM HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)
+        FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)
         GROUP BY id, window_start, window_end"""
     source, sink = get_table_options(kafka, topic), get_table_options(kafka, output_topic) | KEY_OPTIONS
+    sink["properties.transaction.timeout.ms"] = 4000  # `verify` waits for the transaction of the killed job.
     write_job(tmp_path, source, sink, columns, "id INT, window_end TIMESTAMP(3), n BIGINT", query)
     with RunningJob(tmp_path, "--nodes", 3, "--checkpoint-interval", "10ms") as job:
         job.wait_for_checkpoints(2)
         driver.produce(topic, [make_event(id_, START_MS + 600_000) for id_ in range(ACTIVE_PARTITION_COUNT)])
         job.wait_until(lambda: any(driver.list_end_offsets(output_topic, "read_uncommitted")), "the first rows")
     run_lockstep(tmp_path, "verify", "job.sql")
-    run_lockstep(tmp_path, "savepoint", "create", "job", "savepoint")
+    run_lockstep(tmp_path, "savepoint", "create", "savepoint")
     with RunningJob(tmp_path, "--nodes", 2, "--from-savepoint", "savepoint", "--store", "new-store") as job:
         wait_for_rows(job, driver, output_topic, 500 * 300)
         job.stop()
