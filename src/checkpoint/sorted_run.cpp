@@ -75,7 +75,7 @@ void AppendRuns(const std::vector<RowGroup>& groups, size_t byte_count, const Si
                 const SortOptions& options, std::vector<SortedRun>& runs) {
   const uint32_t partition_count = std::max(partitioner.GetPartitionCount(), 1U);
   const auto run_count = static_cast<uint32_t>(
-      std::clamp<size_t>(byte_count / options.min_run_bytes, 1, std::min(partition_count, kMaxWriterCount)));
+      std::clamp<size_t>(byte_count / options.min_run_bytes, 1, std::min(partition_count, options.max_writer_count)));
   std::vector<RunBuilder> builders;
   std::vector<uint32_t> run_indexes;  // By partition.
   for (uint32_t index = 0; index < run_count; ++index) {

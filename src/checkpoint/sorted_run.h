@@ -42,6 +42,7 @@ struct SortedRun {
 
 struct SortOptions {
   int node_index = 0;
+  uint32_t max_writer_count = kMaxWriterCount;
   size_t min_run_bytes = size_t{256} << 10;  // Each run costs its writer a read.
 };
 

@@ -161,7 +161,7 @@ void AttemptRunner::Launch(Restoration restoration) {
 
 void AttemptRunner::LaunchEngine(Restoration& restoration) {
   stager_.emplace(
-      context_, compiled_plan_.plan, start_.job(), channel_.node_index(), GetMemoryLimit(),
+      context_, compiled_plan_.plan, start_.job(), channel_.node_index(), channel_.node_count(), GetMemoryLimit(),
       PartStager::Callbacks{
           [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
           [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});

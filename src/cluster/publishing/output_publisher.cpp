@@ -29,7 +29,7 @@ constexpr uint64_t kMaxHeldBytes = uint64_t{12} << 20;
 constexpr uint64_t kMemoryShareDivisor = 16;
 // Each merge of sorted runs adds a buffer of this part.
 constexpr size_t kMergeShareDivisor = 64;
-constexpr size_t kMinMergeBufferBytes = size_t{2} << 20;
+constexpr size_t kMinMergeBufferBytes = size_t{4} << 20;
 constexpr size_t kMaxMergeBufferBytes = size_t{64} << 20;
 constexpr size_t kMaxConcurrentReadCount = 16;  // Of part indexes.
 // A sink that blocks stops counting after this time, so that it does not block the others.

@@ -43,9 +43,10 @@ OutputBuffers PrepareOutput(const PhysicalPlan& plan, const SortOptions& options
 }  // namespace
 
 PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
-                       int node_index, size_t memory_limit, Callbacks callbacks)
+                       int node_index, int node_count, size_t memory_limit, Callbacks callbacks)
     : plan_(std::move(plan)),
-      sort_options_{node_index, context.options.bytes_per_writer / kRunsPerWriter + 1},
+      sort_options_{node_index, std::min<uint32_t>(node_count, kMaxWriterCount),
+                    context.options.bytes_per_writer / kRunsPerWriter + 1},
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       writer_(std::make_shared<PartWriter>(
