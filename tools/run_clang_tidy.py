@@ -57,14 +57,16 @@ def main() -> int:
     input_hashes = compute_input_hashes(
         arguments.build_directory / "compile_commands.json", arguments.sources, arguments.jobs
     )
-    entry_paths = {source: CACHE_DIRECTORY / input_hashes[source.resolve()] for source in arguments.sources}
-    changed_sources = [source for source, path in entry_paths.items() if not path.exists()]
-    print(f"clang-tidy: checking {len(changed_sources)} of {len(entry_paths)} files", flush=True)
+    # A file that no target compiles has no known inputs, so it is checked every time.
+    entry_paths = {source: CACHE_DIRECTORY / input_hash for source, input_hash in input_hashes.items()}
+    sources = [source.resolve() for source in arguments.sources]
+    changed_sources = [source for source in sources if source not in entry_paths or not entry_paths[source].exists()]
+    print(f"clang-tidy: checking {len(changed_sources)} of {len(sources)} files", flush=True)
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
 
     def check_source(source: Path) -> bool:
         has_passed = subprocess.run([*COMMAND, "-p", arguments.build_directory, source]).returncode == 0
-        if has_passed:
+        if has_passed and source in entry_paths:
             entry_paths[source].touch()
         return has_passed
 
