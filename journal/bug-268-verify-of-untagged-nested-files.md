@@ -20,5 +20,6 @@ Unexpected rows then give `cannot decide`. A refusal in advance was rejected, si
 
 **Test.** `tests/integration/verification/test_nested_sink_verification.py` fails with 6cdd2df.
 
-**Open.** With several S3 servers, a file's server depends on its path below the sink that wrote it, so two servers can have different files with one name, and each sink reads its own twice. A fix needs a read
-by server. `test_verify_reads_untagged_files_of_nested_sinks_on_several_servers` is expected to fail.
+**Several servers.** A file's server depends on its path below the sink that wrote it, so two servers can have different files with one name, and each sink read its own twice.
+The reader now counts each key in the listing, and reads from every server if its own has fewer files. Other files still cost one request. A server index in `ObjectInfo` was rejected,
+since every store would carry it for this one caller. `test_verify_reads_untagged_files_of_nested_sinks_on_several_servers` fails with release 0.3.0, and also changes each file in turn.

@@ -81,6 +81,12 @@ class ShardedStore final : public ObjectStore {
     }
   }
 
+  std::vector<ObjectStore*> ListVerifiedServers() {
+    std::vector<ObjectStore*> servers(servers_.size());
+    for (size_t index = 0; index < servers.size(); ++index) servers[index] = &servers_.VerifyServer(index);
+    return servers;
+  }
+
   size_t GetServerIndex(std::string_view key) const {
     if (const std::optional<size_t> index = FindServerIndex(key)) return *index;
     // A sink's files are named ...-SHARD-N.FORMAT. Other keys, such as those of probes, go to any server.
@@ -128,6 +134,15 @@ std::shared_ptr<const ServerMonitor> GetStoreMonitor(const ObjectStore& store) {
 size_t GetKeyServerIndex(const ObjectStore& store, std::string_view key) {
   const auto* sharded_store = dynamic_cast<const ShardedStore*>(&store);
   return sharded_store != nullptr ? sharded_store->GetServerIndex(key) : 0;
+}
+
+std::vector<std::string> ReadFromEveryServer(ObjectStore& store, const std::string& key) {
+  auto* sharded_store = dynamic_cast<ShardedStore*>(&store);
+  std::vector<std::string> contents;
+  for (ObjectStore* server : sharded_store != nullptr ? sharded_store->ListVerifiedServers() : std::vector{&store}) {
+    if (std::optional<std::string> content = server->Read(key)) contents.push_back(std::move(*content));
+  }
+  return contents;
 }
 
 void CheckUnconfirmedServers(ObjectStore& store, const std::function<std::vector<std::string>()>& list_required_keys) {

@@ -20,6 +20,10 @@ std::shared_ptr<const ServerMonitor> GetStoreMonitor(const ObjectStore& store);
 // Returns 0 unless `store` is a sharded store.
 size_t GetKeyServerIndex(const ObjectStore& store, std::string_view key);
 
+// Returns the object with `key` of each server that has one. A store whose location contains or lies in that of `store`
+// has another key for the same path, and so can choose another server. A listing has the key once for each object.
+std::vector<std::string> ReadFromEveryServer(ObjectStore& store, const std::string& key);
+
 // Call it before the first write. Release 0.2.0 recorded only the servers that it accessed, so only the objects that
 // must exist tell an unused server from a replaced one. If `store` has such a server, it calls `list_required_keys`,
 // and throws JobError if one belongs there.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <map>
 #include <utility>
 
 #include "connectors/filesystem/file_markers.h"
@@ -10,6 +11,7 @@
 #include "connectors/line_joiner.h"
 #include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
+#include "store/sharded_store.h"
 
 namespace lockstep {
 namespace {
@@ -95,18 +97,26 @@ class FileSinkReader final : public SinkReader {
   // Without `tag`, it reads the files of all tags.
   void ReadVisibleFiles(const std::optional<FileTag>& tag, const PayloadConsumer& consume) const {
     const std::optional<std::string> job_id = store_->Read(kClaimKey);
-    for (const ObjectInfo& file : store_->List("", "")) {
-      if (IsHidden(file.key)) continue;
-      if (job_id &&
-          (HasFormatOfNestedSink(*job_id, file.key) || (tag && IsFileOfNestedSink(*tag, *job_id, file.key)))) {
-        continue;
+    std::map<std::string, size_t> file_counts;  // By key.
+    for (const ObjectInfo& file : store_->List("", "")) ++file_counts[file.key];
+    for (const auto& [key, file_count] : file_counts) {
+      if (IsHidden(key)) continue;
+      if (job_id && (HasFormatOfNestedSink(*job_id, key) || (tag && IsFileOfNestedSink(*tag, *job_id, key)))) continue;
+      for (const std::string& content : ReadFiles(key, file_count)) {
+        const std::string_view header = ReadFileHeader(key, content);
+        ReadPartition(options_->is_partitioned() ? GetKeyDirectory(key) : "", header,
+                      std::string_view(content).substr(header.size()), consume);
       }
-      const std::optional<std::string> content = store_->Read(file.key);
-      if (!content) throw JobError("the file {} in {} has disappeared", file.key, description_);
-      const std::string_view header = ReadFileHeader(file.key, *content);
-      ReadPartition(options_->is_partitioned() ? GetKeyDirectory(file.key) : "", header,
-                    std::string_view(*content).substr(header.size()), consume);
     }
+  }
+
+  // Returns the contents of the `file_count` listed files with `key`. Nested sinks choose their servers independently.
+  std::vector<std::string> ReadFiles(const std::string& key, size_t file_count) const {
+    std::vector<std::string> contents;
+    if (std::optional<std::string> content = store_->Read(key)) contents.push_back(std::move(*content));
+    if (contents.size() < file_count) contents = ReadFromEveryServer(*store_, key);
+    if (contents.size() < file_count) throw JobError("the file {} in {} has disappeared", key, description_);
+    return contents;
   }
 
   bool HasFormatOfNestedSink(const std::string& job_id, const std::string& key) const {

@@ -130,10 +130,19 @@ def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_re
     assert sorted(json.loads(row)["id"] for row in rows) == [-1, 1]
 
 
-@mark_known_bug(268)
-def test_verify_reads_untagged_files_of_nested_sinks_on_several_servers(require_micromamba, tmp_path):
-    with upgrade_nested_sinks_on_two_servers(tmp_path, "nested-sinks", 0, None) as (_, environment):
+@pytest.mark.parametrize(("job_name", "outer_server_index"), [("colliding-sinks", 1), ("nested-sinks", 0)])
+def test_verify_reads_untagged_files_of_nested_sinks_on_several_servers(
+    job_name, outer_server_index, require_micromamba, tmp_path
+):
+    with upgrade_nested_sinks_on_two_servers(tmp_path, job_name, outer_server_index, None) as (servers, environment):
         assert run_for_status(tmp_path, "verify", "job.sql", environment=environment) == 0
+        files = [(server, key) for server in servers for key in list_keys(server, f"{SINK_PREFIX}/dt=monday/part-")]
+        assert len(files) == 2
+        for server, key in files:
+            content = download_object(server, key)
+            upload_object(server, key, '{"id":7}\n')
+            assert run_for_status(tmp_path, "verify", "job.sql", environment=environment) == 1
+            upload_object(server, key, content)
 
 
 @mark_known_bug(279)
