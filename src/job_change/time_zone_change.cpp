@@ -56,6 +56,36 @@ bool KeepsOffsets(const proto::Manifest& manifest, const TableDefinition& table)
   });
 }
 
+// Whether nothing tells how old the saved query's open windows are.
+bool HasUnknownOpenWindows(const proto::Manifest& manifest, int saved_index) {
+  const proto::PlanIdentity::Query& query = manifest.identity().queries(saved_index);
+  return query.is_stateful() && manifest.pending().rbegin()->query_watermarks().at(saved_index) == kMinWatermark &&
+         std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {
+           return progress.is_ordered() && progress.row_count() != 0 && !progress.has_min_row_watermark() &&
+                  std::ranges::count(query.source_indexes(), progress.table_index()) != 0;
+         });
+}
+
+// A zone with the same offsets is expected to keep the state, so it must not replace a query only for lack of proof.
+void CheckReplacementIsDecidable(const Query& query, const std::vector<int>& saved_indexes,
+                                 const proto::Manifest& manifest) {
+  const auto keeps_offsets = [&](const auto& entry) { return KeepsOffsets(manifest, *entry.second); };
+  for (int saved_index = 0; saved_index < manifest.identity().queries_size(); ++saved_index) {
+    if (manifest.identity().queries(saved_index).sink_index() != query.sink->table_index ||
+        std::ranges::count(saved_indexes, saved_index) != 0 || !HasUnknownOpenWindows(manifest, saved_index) ||
+        !std::ranges::all_of(ListScannedTables(*query.root), keeps_offsets)) {
+      continue;
+    }
+    throw PlanError(
+        query.location,
+        "cannot decide whether time zone '{}' keeps the state of this query, because it has no watermark, and releases "
+        "up to 0.2.0 did not record the time of its oldest row. Resume with the earlier 'table.local-time-zone', and "
+        "change it once the query has a watermark. To discard the state instead, give the query a new sink and a new "
+        "table",
+        query.sink->time_zone.name());
+  }
+}
+
 }  // namespace
 
 std::vector<TimeZone> ListEarlierZones(const proto::PlanIdentity& saved, const TimeZone& zone, int64_t time) {
@@ -106,6 +136,8 @@ void CheckSourceTimesAreKept(const PhysicalPlan& plan, const proto::PlanIdentity
           "table, such as with CREATE TABLE ... LIKE {2}",
           table.time_zone.name(), shifts_event_time ? "the event time" : "a TIMESTAMP metadata column", table.name);
     }
+    if (saved_indexes.at(index) == kNewQuery)
+      CheckReplacementIsDecidable(plan.logical_plan.queries[index], saved_indexes, manifest);
   }
 }
 

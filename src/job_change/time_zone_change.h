@@ -14,7 +14,8 @@ bool HaveSameOffsets(const TimeZone& zone, const TimeZone& other_zone, int64_t f
 
 // No state fingerprint covers the time zone of an event time or of a metadata column, and a table's watermarks outlive
 // its queries. Throws PlanError if the zone of `plan`, whose identity is `current`, shifts such values against those
-// in the manifest's checkpoint. `saved_indexes` are those of StateAdoption.
+// in the manifest's checkpoint, or replaces a query whose state it may be able to keep.
+// `saved_indexes` are those of StateAdoption.
 void CheckSourceTimesAreKept(const PhysicalPlan& plan, const proto::PlanIdentity& current,
                              const std::vector<int>& saved_indexes, const proto::Manifest& manifest);
 

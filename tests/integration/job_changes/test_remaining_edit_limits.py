@@ -86,12 +86,29 @@ def test_a_dry_run_after_a_kill_reports_the_refusal_for_spilled_input(kafka, dri
     assert SPILL_REFUSAL in job.read_refusal("--dry-run")
 
 
-@mark_known_bug(237)
-def test_a_time_zone_with_the_same_offset_keeps_an_upgraded_query_without_a_watermark(kafka, tmp_path):
-    """The job has read seconds 0 to 16 from one of two partitions. A dry run does not need that topic."""
+def test_the_time_zone_of_an_upgraded_query_changes_once_it_has_a_watermark(kafka, driver, tmp_path):
+    """The job has read seconds 0 to 16 from one of two partitions. A new topic continues the recorded one."""
     extract_archive(tmp_path, "0.2.0", "no-watermark")
     sql = re.sub(r"127\.0\.0\.1:[^']+", kafka.get_bootstrap_servers("PLAINTEXT"), (tmp_path / "job.sql").read_text())
-    assert "'totals' is edited" in preview_edit(tmp_path, set_time_zone("Europe/London", sql))
+    topic = EventTopic(kafka, driver)
+    topic.name = re.search(r"topic-\w+", sql)[0]
+    driver.create_topic(topic.name, 2)
+    sql = sql.replace("'scan.", f"'scan.skip.deleted-topics' = '{topic.name}', 'scan.", 1)
+    edited_sql = set_time_zone("Europe/London", sql)
+    refusal = "cannot decide whether time zone 'Europe/London' keeps the state"
+    assert refusal in preview_edit(tmp_path, edited_sql, expected_status=REFUSED_STATUS)
+    assert refusal in run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS).stderr
+    new_sink_sql = edited_sql.partition("INSERT")[0] + "CREATE TABLE copied LIKE events;"
+    new_sink_sql += declare_sink("added") + format_insert("added", "copied")
+    assert "'added' is added" in preview_edit(tmp_path, new_sink_sql)
+
+    topic.produce_seconds([17])
+    topic.produce_seconds([18], partition=1)
+    run_until_window(tmp_path, sql, "totals", 0)
+    topic.produce_seconds(range(19, 35))
+    topic.produce_seconds([35], partition=1)
+    assert "'totals' is edited" in run_until_window(tmp_path, edited_sql, "totals", 20, "--allow-changes")
+    assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 10}
 
 
 @contextlib.contextmanager
