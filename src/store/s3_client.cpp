@@ -123,6 +123,11 @@ S3Response S3Client::Send(const S3Request& request) {
     }
     try {
       S3Response response = SendOnce(request, body_digest);
+      if (request.method == "HEAD" && (response.status == 400 || response.status == 403)) {
+        // Only a body has the error code that tells an expired token or a wrong clock from a permanent error.
+        response = SendOnce({.method = "GET", .key = request.key, .headers = {"Range: bytes=0-0"}}, body_digest);
+        if (IsAnswer(response)) throw TransientError("HEAD was rejected, but GET was not");
+      }
       if (IsAnswer(response)) return response;
       cause = fmt::format("HTTP status {} {}", response.status, response.error_code);
       // One node's wrong clock must cost the job that node, at once, and no more.

@@ -13,6 +13,8 @@ from urllib.parse import parse_qsl
 import pytest
 from background_process import RunningJob
 from fault_proxies import run_s3_proxy, serve_in_background
+from file_input_jobs import CSV_SOURCE
+from kafka_jobs import FILE_SINK, write_job
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, run_lockstep
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY
@@ -111,6 +113,33 @@ def test_credentials_are_refreshed_before_they_expire(credential_server, store_o
             job.wait_for_checkpoints(2)
             log = job.stop()
     assert not any(secret in log for secret in ["+token", *credential_server.identity_tokens])
+
+
+def test_token_that_expires_at_a_head_request_is_replaced(store_options, minio, monkeypatch, tmp_path):
+    expired_tokens = []
+
+    def write_profile():
+        fields = issue_credentials(minio)
+        (tmp_path / ".aws/credentials").write_text(
+            f"[default]\naws_access_key_id = {fields['AccessKeyId']}\n"
+            f"aws_secret_access_key = {fields['SecretAccessKey']}\naws_session_token = {fields['SessionToken']}"
+        )
+
+    def choose_fault(method, path):
+        if method == "HEAD" and "/part-" in path and not expired_tokens:
+            write_profile()
+            expired_tokens.append(proxy.last_session_token)
+        return "expire_token" if proxy.last_session_token in expired_tokens else None
+
+    (tmp_path / ".aws").mkdir()
+    write_profile()
+    (tmp_path / "input.csv").write_text("1\n")
+    write_job(tmp_path, CSV_SOURCE, FILE_SINK | {"path": f"s3://{BUCKET}/{uuid.uuid4().hex}"})
+    with run_s3_proxy(minio.port, choose_fault) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://{LOOPBACK_HOST}:{proxy.server_port}")
+        run_lockstep(tmp_path, "run", "job.sql", *store_options)
+        assert expired_tokens
+        run_lockstep(tmp_path, "verify", "job.sql", *store_options)
 
 
 def test_refusal_names_its_cause(credential_server, store_options, tmp_path):

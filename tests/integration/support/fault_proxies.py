@@ -13,6 +13,7 @@ from server_process import LOOPBACK_HOST
 # Kafka's API keys.
 PRODUCE, FETCH, INIT_PRODUCER_ID, ADD_PARTITIONS, END_TRANSACTION = 0, 1, 22, 24, 26
 METADATA, API_VERSIONS = 3, 18
+S3_ERRORS = {"reject_time": (403, "RequestTimeTooSkewed"), "expire_token": (400, "ExpiredToken")}
 
 
 @contextlib.contextmanager
@@ -29,7 +30,7 @@ def serve_in_background(server):
 
 def run_s3_proxy(target_port, choose_fault):
     """Returns a context manager of an HTTP server. `choose_fault(method, path)` returns None, a status to answer with,
-    "lose_request", "lose_response", "cut_response", "hang", "ignore_condition" or "reject_time"."""
+    "lose_request", "lose_response", "cut_response", "hang", "ignore_condition" or a key of S3_ERRORS."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -50,9 +51,10 @@ def run_s3_proxy(target_port, choose_fault):
             self.close_connection = fault in ("lose_request", "lose_response", "cut_response", "hang")
             if isinstance(fault, int):
                 return self.send_reply(fault, [("Content-Length", "0")], b"")
-            if fault == "reject_time":
-                error = b"<Error><Code>RequestTimeTooSkewed</Code></Error>"
-                return self.send_reply(403, [("Content-Length", str(len(error)))], error)
+            if fault in S3_ERRORS:
+                status, error_code = S3_ERRORS[fault]
+                error = b"" if self.command == "HEAD" else f"<Error><Code>{error_code}</Code></Error>".encode()
+                return self.send_reply(status, [("Content-Length", str(len(error)))], error)
             if fault == "hang":
                 self.rfile.read(1)  # Until the client gives up.
             if fault in ("lose_request", "hang"):
