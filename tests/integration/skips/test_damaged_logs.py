@@ -3,11 +3,13 @@
 import itertools
 import os
 import re
+import struct
 
 import pytest
 from background_process import RunningJob
 from compacted_topics import COMPACTION_SETTINGS
 from event_jobs import ObservedJob, verify_job, write_event_job
+from fault_proxies import run_kafka_proxy
 from idle_partition_jobs import produce_events
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
@@ -22,12 +24,13 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS
 from server_process import wait_until
 
 pytestmark = pytest.mark.xdist_group("damaged_logs")
 
+DESCRIBE_CONFIGS = 32
+TOPIC_AUTHORIZATION_FAILED = 29
 NEW_PRODUCER = {"client.id": "after-restart"}
 # The byte's index in the batch at offset 2, and the bits to flip.
 HEADER_FAULTS = {
@@ -182,17 +185,42 @@ def test_gaps_between_the_fetches_of_a_compacted_topic_are_no_damage(kafka, driv
     assert [id_ for id_ in read_file_ids(tmp_path) if id_ % 2] == list(range(1, 60, 2))
 
 
-@pytest.mark.parametrize(
-    "cleanup_policy", ["delete", pytest.param("compact", marks=mark_known_bug(86, is_deterministic=False))]
-)
-def test_corrupt_length_at_the_start_of_a_small_segment_fails_the_job(cleanup_policy, kafka, driver, tmp_path):
+def create_topic_with_corrupt_small_segment(kafka, driver):
     """The first segment has no index entry, so the broker answers each of its offsets with the second."""
     topic = create_topic(driver, settings={"segment.bytes": 1 << 20})
     produce_damaged_batch(kafka, driver, topic, "length", [0, 1])
     for id_, padding_size in [(2, 3000), (3, (1 << 20) - 2000)]:
         driver.produce(topic, make_messages([id_], padding_size=padding_size), {"compression.type": "none"})
+    return topic
+
+
+def test_job_says_that_it_cannot_tell_a_corrupt_small_segment_from_compaction(kafka, driver, tmp_path):
+    topic = create_topic_with_corrupt_small_segment(kafka, driver)
     # The lag keeps the broker's cleaner away from the corrupt segment.
-    driver.change_topic_settings(topic, {"cleanup.policy": cleanup_policy, "min.compaction.lag.ms": "86400000"})
+    driver.change_topic_settings(topic, {"cleanup.policy": "compact", "min.compaction.lag.ms": "86400000"})
+    log = run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED)).stderr
+    assert f"{topic}-0 lacks offset 0" in log
+    assert read_file_ids(tmp_path) == [3]
+
+
+def test_missing_offsets_fail_the_job_if_the_cleanup_policy_is_unknown(kafka, driver, tmp_path):
+    def deny_describe_configs(api_key, _frame, forward):
+        response = bytearray(forward())
+        if api_key == DESCRIBE_CONFIGS:
+            struct.pack_into(">h", response, 14, TOPIC_AUTHORIZATION_FAILED)
+        return response
+
+    source = get_table_options(kafka, create_topic_with_corrupt_small_segment(kafka, driver), "PROXIED") | BOUNDED
+    with run_kafka_proxy(kafka, deny_describe_configs):
+        error = run_job(write_job(tmp_path, source), FAILED_STATUS).stderr
+        assert "omits the offsets 0 to 2, and the topic's cleanup policy is unknown" in error
+        assert "scan.skip.records" not in error
+        run_job(write_job(tmp_path, source | {"scan.skip.offset-gaps": "true"}))
+    assert read_file_ids(tmp_path) == [3]
+
+
+def test_corrupt_length_at_the_start_of_a_small_segment_fails_the_job(kafka, driver, tmp_path):
+    topic = create_topic_with_corrupt_small_segment(kafka, driver)
     source = get_table_options(kafka, topic) | BOUNDED
     remedy = run_for_remedy(write_job(tmp_path, source))
     assert remedy == {"scan.skip.records": f"{topic}-0:0-2"}

@@ -8,6 +8,8 @@ using OffsetMap = std::map<int32_t, int64_t>;
 constexpr int32_t kConsumerReplicaId = -1;
 // The broker does not limit the offsets of this id to the high watermark. It needs the same permission as a consumer.
 constexpr int32_t kDebuggingReplicaId = -2;
+constexpr int64_t kEarliestLocalTimestamp = -4;
+constexpr KafkaApi kListLocalOffsetsApi{kListOffsetsApi.name, kListOffsetsApi.key, 8};
 
 // Reads an array of topics, each with an array of partitions.
 void ReadPartitionOffsets(WireReader& response, OffsetMap& offsets,
@@ -36,13 +38,15 @@ std::vector<int64_t> OrderByPartition(const OffsetMap& offsets, const TopicMetad
 void RequestOffsets(BrokerConnection& leader, int32_t replica_id, const std::string& topic_name,
                     const std::map<int32_t, int32_t>& leader_epochs, int64_t timestamp,
                     const std::function<void(KafkaError)>& check_error, OffsetMap& offsets) {
-  WireWriter request(kListOffsetsApi.is_flexible);
+  const KafkaApi& api = timestamp == kEarliestLocalTimestamp ? kListLocalOffsetsApi : kListOffsetsApi;
+  WireWriter request(api.is_flexible);
   request.WriteInt32(replica_id).WriteInt8(/*read uncommitted*/ 0);
   request.WriteLength(1).WriteString(topic_name).WriteLength(leader_epochs.size());
   for (const auto& [partition, leader_epoch] : leader_epochs) {
-    request.WriteInt32(partition).WriteInt32(leader_epoch).WriteInt64(timestamp);
+    request.WriteInt32(partition).WriteInt32(leader_epoch).WriteInt64(timestamp).EndStruct();
   }
-  leader.Call(kListOffsetsApi, request, [&](WireReader& response) {
+  request.EndStruct().EndStruct();
+  leader.Call(api, request, [&](WireReader& response) {
     ReadPartitionOffsets(response, offsets, [&](int32_t /*partition*/) {
       check_error(KafkaError{response.ReadInt16()});
       response.ReadInt64();  // Timestamp.
@@ -102,6 +106,18 @@ std::map<int32_t, int64_t> ListLogEndOffsets(BrokerConnection& leader, const std
   OffsetMap offsets;
   RequestOffsets(leader, kDebuggingReplicaId, topic_name, leader_epochs, kLatestTimestamp, [](KafkaError) {}, offsets);
   return offsets;
+}
+
+std::optional<int64_t> FindLocalStartOffset(KafkaClient& client, const TopicMetadata& topic, int32_t partition) {
+  const PartitionLeader& leader = topic.GetLeader(partition);
+  BrokerConnection& connection = client.GetConnection(leader.address);
+  connection.Connect();
+  if (connection.GetVersion(kListLocalOffsetsApi) < kListLocalOffsetsApi.version) return std::nullopt;
+  const auto check_error = [](KafkaError error) { CheckKafkaError(error, "listing a local start offset"); };
+  OffsetMap offsets{{partition, -1}};
+  RequestOffsets(connection, kConsumerReplicaId, topic.name, {{partition, leader.epoch}}, kEarliestLocalTimestamp,
+                 check_error, offsets);
+  return offsets[partition] >= 0 ? std::optional(offsets[partition]) : std::nullopt;
 }
 
 std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,

@@ -22,6 +22,10 @@ std::vector<int64_t> ListOffsets(KafkaClient& client, const TopicMetadata& topic
 std::map<int32_t, int64_t> ListLogEndOffsets(BrokerConnection& leader, const std::string& topic_name,
                                              const std::map<int32_t, int32_t>& leader_epochs);
 
+// Returns the first offset on the leader's own disk; it reads earlier ones from tiered storage. Returns std::nullopt if
+// the leader lacks the request (KIP-405).
+std::optional<int64_t> FindLocalStartOffset(KafkaClient& client, const TopicMetadata& topic, int32_t partition);
+
 // Returns -1 for a partition without a committed offset. Adds the metadata of the others to `metadata_by_partition`.
 std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
                                        std::map<int32_t, std::string>* metadata_by_partition = nullptr);

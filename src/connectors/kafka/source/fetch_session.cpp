@@ -12,6 +12,7 @@
 #include "connectors/kafka/client/kafka_client.h"
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/batch_cursor.h"
+#include "connectors/kafka/source/gap_diagnosis.h"
 #include "connectors/kafka/source/prefetch_budget.h"
 #include "connectors/kafka/source/prefetch_state.h"
 #include "connectors/kafka/source/readiness_signal.h"
@@ -174,7 +175,7 @@ class FetchSession final : public SourceSession {
       if (cursor_.IsFinished() || is_topic_deleted_) return {.status = ReadStatus::kFinished, .unread_record_count = 0};
       try {
         ReadResult result = TakeFetches();
-        if (result.status == ReadStatus::kData && cursor_.buffered_byte_count() == 0 && ResumeIfGapIsExpected())
+        while (result.status == ReadStatus::kData && cursor_.buffered_byte_count() == 0 && ResumeUnlessInputIsLost())
           result = TakeFetches();
         if (result.status != ReadStatus::kData) return result;
         if (cursor_.buffered_byte_count() > 0) {
@@ -231,19 +232,30 @@ class FetchSession final : public SourceSession {
         broker->wakeup.notify_one();
     }
 
-    // Returns whether fetching had stopped at missing offsets that the topic's settings explain.
-    bool ResumeIfGapIsExpected() {
+    // Returns whether fetching had stopped at a gap that is no proven loss of input.
+    bool ResumeUnlessInputIsLost() {
+      using enum GapDiagnosis::Kind;
       PrefetchState& state = subscription_->state;
+      const KafkaPartition& partition = state.partition();
       std::unique_lock lock(session_.mutex_);
-      if (state.gap() != PrefetchState::Gap::kMissingOffsets) return false;
-      if (!session_.topic_ids_with_gaps_.contains(state.partition().topic_id)) {
+      if (!state.NeedsDiagnosis()) return false;
+      const PrefetchState::Gap gap = state.gap();
+      const PrefetchState::Corruption corruption = state.corruption();
+      GapDiagnosis diagnosis{kCompacted};
+      if (corruption.has_empty_response || !session_.compacted_topic_ids_.contains(partition.topic_id)) {
         lock.unlock();
         KafkaClient client(session_.context_, session_.cancellation_.get());
-        if (!MayOmitOffsets(client, state.partition().topic)) return false;
+        diagnosis = DiagnoseGap(client, session_.options_.skips, partition, cursor_.offset(), gap, corruption);
         lock.lock();
-        session_.topic_ids_with_gaps_.insert(state.partition().topic_id);
       }
-      state.SetStopsAtMissingOffsets(false);
+      // The topic may have been deleted meanwhile.
+      if (diagnosis.kind == kLost || state.gap() != gap) return false;
+      if (!diagnosis.warning.empty()) session_.LogRateLimitedWarning(diagnosis.warning);
+      if (diagnosis.kind == kCompacted) {
+        state.SetStopsAtMissingOffsets(false);
+        session_.RecordCompactedTopic(partition, cursor_.offset());
+      }
+      state.RetryGap(diagnosis.remote_end_offset);
       if (subscription_->broker != nullptr) subscription_->broker->wakeup.notify_one();
       return true;
     }
@@ -336,7 +348,7 @@ class FetchSession final : public SourceSession {
     try {
       operation();
     } catch (const TransientError& error) {
-      LogRateLimitedWarning(error);
+      LogRateLimitedWarning(error.what());
       MoveSubscription(subscription, nullptr);
       metadata_wakeup_.notify_one();
     } catch (...) {
@@ -344,10 +356,18 @@ class FetchSession final : public SourceSession {
     }
   }
 
-  void LogRateLimitedWarning(const TransientError& error) {
+  void LogRateLimitedWarning(std::string_view cause) {
     if (is_stopped_ || Clock::now() < next_warning_time_) return;
     next_warning_time_ = Clock::now() + kWarningInterval;
-    spdlog::warn("retrying to read from Kafka: {}", error.what());
+    spdlog::warn("retrying to read from Kafka: {}", cause);
+  }
+
+  void RecordCompactedTopic(const KafkaPartition& partition, int64_t missing_offset) {
+    if (!compacted_topic_ids_.insert(partition.topic_id).second) return;
+    spdlog::warn(
+        "{} lacks offset {}. The topic's missing offsets count as compacted, although a damaged segment of under 4 KiB "
+        "would look the same",
+        partition.GetName(), missing_offset);
   }
 
   // Signals the waiting readers whose result has changed. It releases the mutex meanwhile.
@@ -594,7 +614,7 @@ class FetchSession final : public SourceSession {
   size_t last_batch_size_ = 1;
   PrefetchBudget budget_;
   std::set<SubscriptionPtr> subscriptions_;
-  std::set<TopicId> topic_ids_with_gaps_;
+  std::set<TopicId> compacted_topic_ids_;
   std::map<BrokerAddress, Broker> brokers_;
   ClusterMetadata metadata_;
   Clock::time_point lookup_time_;  // When the request for `metadata_` began.

@@ -28,7 +28,7 @@ HiddenBatchDetector::Verdict HiddenBatchDetector::ValidateResponse(const Fetched
   }
   // The same answer came before and after the probe, so compaction has not removed the batch meanwhile.
   if (probe_->next_base_offset.value_or(INT64_MAX) >= base_offset.value_or(INT64_MAX)) return Verdict::kHasGap;
-  throw JobError("corrupt record batch: the broker has its header, but omits it from a fetch of offset {}", offset);
+  return Verdict::kHasHiddenBatch;
 }
 
 void HiddenBatchDetector::RecordUnreadBytes(std::string_view bytes) {

@@ -21,9 +21,10 @@ class HiddenBatchDetector {
     kComplete,
     kNeedsProbe,  // After the probe, the offset must be fetched again.
     kHasGap,      // No probe finds the first offsets. They were compacted, or are in a segment without an index entry.
+    kHasHiddenBatch,  // A probe has found the header of a batch that the response omits.
   };
 
-  // `fetched` answers a fetch of `offset`. Throws JobError if it omits a batch.
+  // `fetched` answers a fetch of `offset`. If it is empty, the verdict is only a suspicion (log_inspector.h).
   Verdict ValidateResponse(const FetchedPartition& fetched, int64_t offset, int64_t readable_end_offset, TimePoint now);
 
   // `bytes` followed the last batch that was read. They can make a probe unnecessary.

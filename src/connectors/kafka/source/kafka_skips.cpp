@@ -2,14 +2,11 @@
 
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "connectors/kafka/client/offsets.h"
-#include "connectors/kafka/client/topic_settings.h"
-#include "connectors/kafka/protocol/record_batch.h"
-#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/kafka/source/log_inspector.h"
 #include "connectors/lost_input_error.h"
 
 namespace lockstep {
@@ -17,36 +14,6 @@ namespace {
 
 constexpr char kDeletedTopicsKey[] = "scan.skip.deleted-topics";
 constexpr char kTruncationsKey[] = "scan.skip.truncations";
-constexpr char kCleanupPolicyKey[] = "cleanup.policy";
-constexpr char kRemoteStorageKey[] = "remote.storage.enable";
-
-TopicMetadata FetchTopic(KafkaClient& client, const KafkaPartition& partition) {
-  std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
-  if (!topic || topic->id != partition.topic_id) throw TransientError("topic '{}' was deleted", partition.topic);
-  return std::move(*topic);
-}
-
-// A broker scans for an offset from its last index entry, so a corrupt batch can hide the next few. Returns an offset
-// at or soon after `offsets.begin` for which it sends a batch, or `offsets.end`.
-int64_t FindReadableOffset(KafkaClient& client, const TopicMetadata& topic, int32_t partition, OffsetRange offsets) {
-  const PartitionLeader& leader = topic.GetLeader(partition);
-  const auto pool = std::make_shared<BufferPool>(0);
-  for (int64_t offset = offsets.begin; offset < offsets.end; offset += 1 + (offset - offsets.begin) / 64) {
-    const PartitionFetch fetch{.topic_id = topic.id,
-                               .partition = partition,
-                               .leader_epoch = leader.epoch,
-                               .offset = offset,
-                               .max_bytes = 1,
-                               .topic_name = topic.name};
-    const std::vector<FetchedPartition> response =
-        client.GetConnection(leader.address).FetchPartitions({&fetch, 1}, /*reads_committed=*/false, *pool);
-    if (response.empty()) throw TransientError("the broker throttles the fetches of topic '{}'", topic.name);
-    if (response.front().error == KafkaError::kCorruptMessage) continue;
-    CheckKafkaError(response.front().error, "a fetch");
-    if (RecordBatch::ReadBaseOffset(response.front().batches).value_or(INT64_MAX) <= offset) return offset;
-  }
-  return offsets.end;
-}
 
 }  // namespace
 
@@ -82,13 +49,17 @@ void KafkaSkips::CheckDeletion(const std::string& topic, bool is_recreated) cons
 
 int64_t KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset,
                                             int32_t leader_epoch) const {
-  const TopicMetadata topic = FetchTopic(client, partition);
+  const LogInspector inspector(client, partition);
+  const TopicMetadata& topic = inspector.topic();
   const int64_t start_offset = ListOffsets(client, topic, kEarliestTimestamp).at(partition.partition);
   if (offset >= start_offset && topic.GetLeader(partition.partition).epoch > leader_epoch) {
     throw TransientError("a former leader of {} did not have offset {}", partition.GetName(), offset);
   }
   const int64_t end_offset = ListOffsets(client, topic, kLatestTimestamp).at(partition.partition);
   if (offset >= start_offset) {
+    // A leader gives that answer until it has the metadata of a remote segment.
+    if (offset < inspector.FindLocalStartOffset().value_or(start_offset))
+      throw TransientError("the leader of {} does not find offset {} in tiered storage", partition.GetName(), offset);
     throw JobError("offset {} is out of range: the log was truncated{}", offset,
                    DescribeTruncationRemedy(partition, std::min(offset, end_offset)));
   }
@@ -104,12 +75,13 @@ int64_t KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPart
 
 int64_t KafkaSkips::ResolveCorruptBatch(KafkaClient& client, const KafkaPartition& partition, OffsetRange offsets,
                                         const std::string& cause) const {
-  const TopicMetadata topic = FetchTopic(client, partition);
+  const LogInspector inspector(client, partition);
+  const TopicMetadata& topic = inspector.topic();
   const int64_t end_offset =
       std::max(ListOffsets(client, topic, kLatestTimestamp).at(partition.partition), offsets.begin + 1);
   const int64_t next_offset = std::min(records_.FindNextOffset(partition.GetName(), offsets.begin), end_offset);
   const int64_t first_offset = next_offset > offsets.begin ? next_offset : offsets.end;
-  const int64_t readable_offset = FindReadableOffset(client, topic, partition.partition, {first_offset, end_offset});
+  const int64_t readable_offset = inspector.FindReadableOffset({first_offset, end_offset});
   if (readable_offset == next_offset) return next_offset;
   throw JobError("cannot read the batch at offset {}: {}. {}", offsets.begin, cause,
                  DescribeSkipRemedy(table_name_, {partition.GetName(), offsets.begin, readable_offset - 1}));
@@ -123,16 +95,6 @@ std::optional<int64_t> KafkaSkips::FindTruncationOffset(const KafkaPartition& pa
 KafkaPartition KafkaSkips::EndAtTruncation(KafkaPartition partition) const {
   partition.stop_offset = std::min(FindTruncationOffset(partition).value_or(INT64_MAX), partition.stop_offset);
   return partition;
-}
-
-bool MayOmitOffsets(KafkaClient& client, const std::string& topic) {
-  try {
-    auto settings = DescribeTopicSettings(client, topic, {kCleanupPolicyKey, kRemoteStorageKey});
-    return settings[kCleanupPolicyKey] != "delete" || settings[kRemoteStorageKey] == "true";
-  } catch (const JobError& error) {
-    spdlog::warn("assuming that compaction has removed the missing offsets of topic '{}': {}", topic, error.what());
-    return true;
-  }
 }
 
 std::string DescribeTruncationRemedy(const KafkaPartition& partition, std::optional<int64_t> offset) {

@@ -55,10 +55,6 @@ class KafkaSkips {
   bool allows_offset_gaps_ = true;
 };
 
-// Whether a fetch of an undamaged `topic` can lack offsets: it is compacted, or has remote storage, whose reads can
-// time out. Also true if its settings cannot be read. Blocks.
-bool MayOmitOffsets(KafkaClient& client, const std::string& topic);
-
 // Returns the end of an error message: the option that accepts a truncation at `offset`.
 std::string DescribeTruncationRemedy(const KafkaPartition& partition, std::optional<int64_t> offset);
 

@@ -144,22 +144,39 @@ void PrefetchState::ResumeAt(int64_t offset) {
   gap_ = Gap::kNone;
 }
 
+bool PrefetchState::ValidateResponseStart(const FetchedPartition& fetched, TimePoint send_time) {
+  using enum HiddenBatchDetector::Verdict;
+  const bool is_empty = !RecordBatch::ReadBaseOffset(fetched.batches);
+  if (is_empty && position_.offset < remote_end_offset_) return false;
+  const auto verdict = detector_.ValidateResponse(fetched, position_.offset, readable_end_offset_, send_time);
+  if (verdict == kHasHiddenBatch) {
+    MarkCorruptBatch(
+        fmt::format("corrupt record batch: the broker has its header, but omits it from a fetch of offset {}",
+                    position_.offset),
+        {});
+  } else if (verdict == kHasGap && is_empty) {
+    MarkMissingOffsets(readable_end_offset_);
+  } else {
+    return verdict != kNeedsProbe;
+  }
+  corruption_.has_empty_response = is_empty;
+  return false;
+}
+
 size_t PrefetchState::ScanBatches(const FetchedPartition& fetched, TimePoint send_time) {
+  if (!ValidateResponseStart(fetched, send_time)) return 0;
   const std::string_view batches = fetched.batches;
   size_t size = 0;
   size_t max_batch_size = 0;
   try {
-    const auto verdict = detector_.ValidateResponse(fetched, position_.offset, readable_end_offset_, send_time);
-    if (verdict == HiddenBatchDetector::Verdict::kNeedsProbe) return 0;
-    const bool has_missing_offsets = verdict == HiddenBatchDetector::Verdict::kHasGap && stops_at_missing_offsets_;
-    if (has_missing_offsets && batches.empty()) MarkMissingOffsets(readable_end_offset_);
     while (const std::optional<RecordBatch> batch = RecordBatch::Parse(batches.substr(size))) {
       incomplete_response_count_ = 0;
       if (!validator_.ValidateBatch(*batch, batches.substr(size + batch->size()), position_, readable_end_offset_))
         break;
-      if (has_missing_offsets) {
+      // Transaction markers and aborted records are batches too, so only compaction and damage leave a gap.
+      if (stops_at_missing_offsets_ && batch->base_offset() > position_.offset) {
         MarkMissingOffsets(batch->base_offset());
-        return 0;
+        return size;
       }
       position_ = {batch->next_offset(), batch->leader_epoch(), /*is_batch_end=*/true};
       start_epoch_bound_ = -1;
@@ -195,9 +212,11 @@ void PrefetchState::MarkMissingOffsets(int64_t end_offset) {
                  end_offset};
 }
 
-void PrefetchState::SetStopsAtMissingOffsets(bool stops) {
-  stops_at_missing_offsets_ = stops;
-  if (gap_ == Gap::kMissingOffsets) gap_ = Gap::kNone;
+void PrefetchState::RetryGap(int64_t remote_end_offset) {
+  LOCKSTEP_CHECK(NeedsDiagnosis(), "gap {} at offset {} is proven", static_cast<int>(gap_), position_.offset);
+  gap_ = Gap::kNone;
+  if (corruption_.has_empty_response) detector_ = {};
+  remote_end_offset_ = remote_end_offset;
 }
 
 std::vector<FetchedPartition> PrefetchState::TakeFetches() {

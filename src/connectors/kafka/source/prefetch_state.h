@@ -77,11 +77,18 @@ class PrefetchState {
   Gap gap() const { return gap_; }
   struct Corruption {
     std::string cause;
-    int64_t end_offset = 0;  // Of the batch, as estimated from its damaged header.
+    int64_t end_offset = 0;           // Of the batch, as estimated from its damaged header.
+    bool has_empty_response = false;  // That is the only evidence, and an intact log can cause it.
   };
   const Corruption& corruption() const { return corruption_; }  // With Gap::kCorruptBatch or Gap::kMissingOffsets.
-  // By default, offsets that the broker omits count as compacted. A call resolves Gap::kMissingOffsets.
-  void SetStopsAtMissingOffsets(bool stops);
+  // Whether the gap may be no loss of input (gap_diagnosis.h).
+  bool NeedsDiagnosis() const {
+    return gap_ == Gap::kMissingOffsets || (gap_ == Gap::kCorruptBatch && corruption_.has_empty_response);
+  }
+  // Resolves such a gap by fetching its offset again. Empty responses below `remote_end_offset` cause no further one.
+  void RetryGap(int64_t remote_end_offset);
+  // By default, offsets that the broker omits count as compacted.
+  void SetStopsAtMissingOffsets(bool stops) { stops_at_missing_offsets_ = stops; }
   void MarkTopicDeleted() { gap_ = Gap::kTopicDeleted; }
   void ResumeAt(int64_t offset);
 
@@ -116,6 +123,8 @@ class PrefetchState {
   // `bytes` start with the batch at `position_`, or are empty.
   void MarkCorruptBatch(std::string cause, std::string_view bytes);
   void MarkMissingOffsets(int64_t end_offset);
+  // Returns false if the response omits a batch at the position, or needs a probe to rule that out.
+  bool ValidateResponseStart(const FetchedPartition& fetched, TimePoint send_time);
 
   std::shared_ptr<const KafkaPartition> partition_;
   LogPosition position_;  // Of the next fetch.
@@ -128,6 +137,7 @@ class PrefetchState {
   HiddenBatchDetector detector_;
   int incomplete_response_count_ = 0;  // Since the last whole batch.
   bool stops_at_missing_offsets_ = false;
+  int64_t remote_end_offset_ = 0;
   Gap gap_ = Gap::kNone;
   Corruption corruption_;
   // Set while the leader does not know the epoch of `position_`. Either compaction has removed all its records, or
