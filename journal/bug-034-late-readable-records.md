@@ -92,3 +92,20 @@ is left uncorrected, so that a backfill equals the live job.
 four failed before the first fix. `test_records_that_a_producer_delays_take_effect_together` and
 `test_a_transaction_takes_effect_at_its_commit_although_its_first_timestamp_is_wrong` fail with 6cdd2df.
 `test_delayed_records_take_effect_together_in_a_backlog` shows what remains, and is expected to fail.
+
+## Stated as a limit, together with bug 125
+
+No rule recovers the arrival times. What can be decided is whether they matter: without idleness, a table's watermark is never above a partition's, so a record ahead of its own
+partition's watermark is late in no order. `AmbiguousBacklogDetector` reports the first other record in a backlog of `CreateTime` batches.
+
+| Option | Outcome |
+|---|---|
+| Warn at admission about every topic with `CreateTime` | Not built. That is Kafka's default, so nearly every job would warn. It needs DescribeConfigs, and the setting says nothing of older batches. |
+| Warn when timestamps decrease | Not built. The examples of both bugs have rising timestamps. |
+| Fail by default | Not built. Every recovery of a job with stragglers reads a backlog, so none would survive a crash. |
+| Warn at the first straggler of a backlog, and fail on request | Chosen. `scan.order.ambiguous-backlog` is meant for backfills that must equal a live job. |
+
+It compares the chunk's summaries, visits rows only if those allow a straggler, and stops after the first warning. Its cost was not measured. A value that `scan.watermark.max-lead` ignores still counts here,
+so it can cause a warning that was not needed.
+
+The two expected failures now assert the report, and that `LogAppendTime` and the live job's overrides give the rows that they demanded.

@@ -31,3 +31,5 @@ The remedies are `LogAppendTime`, or the live job's overrides.
 ## Test
 
 `test_a_backfill_has_the_live_rows_if_a_producer_clock_is_fast` in `test_arrival_order.py`, which is expected to fail.
+
+It has since become a [stated limit](bug-034-late-readable-records.md#stated-as-a-limit-together-with-bug-125), which a backfill reports.

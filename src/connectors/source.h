@@ -45,6 +45,7 @@ struct RecordChunk {
   // Element i is the time at which records[i] was appended, in milliseconds since 1970, or kNoAppendTimestamp.
   // It may be empty unless the source has ScanOrder::kAppend.
   std::vector<int64_t> append_timestamps;
+  bool has_producer_timestamps = false;  // Producers have set some of them, so those records may have arrived later.
   // If it is known: a transaction or an outage kept the records from the first one on unreadable until this time.
   int64_t readable_timestamp = kNoAppendTimestamp;
 };
@@ -146,6 +147,7 @@ struct WatermarkOptions {
   int64_t max_watermark_lead_ms = 86'400'000;
   // The time after its timestamp by which a record must be readable to take effect in its own tick.
   int64_t max_append_delay_ms = 1000;
+  bool fails_on_ambiguous_backlog = false;  // Otherwise the job logs a warning (runtime/input/ambiguous_backlog.h).
 };
 
 // A table to read, with validated options. Thread-safe.

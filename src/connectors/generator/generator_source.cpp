@@ -5,8 +5,8 @@
 
 #include <atomic>
 #include <ctime>
+#include <map>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "connectors/chunk_buffer.h"
@@ -83,7 +83,7 @@ class GeneratorSession final : public SourceSession {
 
     ~Reader() override {
       const std::lock_guard lock(session_.mutex_);
-      session_.waiting_callbacks_.erase(&on_readable_);
+      session_.wake_times_ms_.erase(&on_readable_);
     }
 
     ReadResult Read(size_t max_bytes) override {
@@ -101,7 +101,7 @@ class GeneratorSession final : public SourceSession {
                 static_cast<int64_t>(unread_seconds * session_.rates_[partition_index_])};
       }
       const std::lock_guard lock(session_.mutex_);
-      session_.waiting_callbacks_.insert(&on_readable_);
+      session_.wake_times_ms_[&on_readable_] = partition_.GetNextArrivalMs() - clock_offset_ms_;
       return {ReadStatus::kCaughtUp, nullptr, 0, 0};
     }
 
@@ -140,11 +140,17 @@ class GeneratorSession final : public SourceSession {
     const Task on_readable_;
   };
 
+  // The engine takes a signal for an unread record, so one without a record would keep a quiet partition's watermark
+  // from advancing.
   void WakeReaders(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       std::this_thread::sleep_for(kWakeInterval);
       const std::lock_guard lock(mutex_);
-      for (const Task* callback : std::exchange(waiting_callbacks_, {})) (*callback)();
+      std::erase_if(wake_times_ms_, [now_ms = GetWallTimeMs()](const auto& entry) {
+        const auto& [callback, wake_time_ms] = entry;
+        if (wake_time_ms < now_ms) (*callback)();
+        return wake_time_ms < now_ms;
+      });
     }
   }
 
@@ -155,7 +161,7 @@ class GeneratorSession final : public SourceSession {
   std::atomic<int64_t> cpu_nanos_ = 0;
   std::atomic<int64_t> record_count_ = 0;
   std::mutex mutex_;
-  std::set<const Task*> waiting_callbacks_;
+  std::map<const Task*, int64_t> wake_times_ms_;  // The wall time of each waiting reader's next record.
   std::jthread waker_;
 };
 

@@ -63,7 +63,10 @@ bool OutlierDetector::ResolveWithoutSuccessors(const OutlierCandidate& candidate
   const bool holds_cut =
       (table_.min_watermark >= candidate.watermark_before && proposed.watermark > candidate.watermark_before) ||
       (table_.last_cut.rank >= candidate.watermark_before && proposed.has_backlog);
-  if (!holds_cut || lookahead_->GetAge() < kMinDeferralAge) return false;
+  // With full buffers, the others cannot reach even the earlier deferred value while the candidate holds the cut.
+  const bool may_be_decided = !proposed.has_backlog || buffer_.deferred_row_count() == 0 ||
+                              lookahead_->last_row_number() > candidate.row_number;
+  if (!holds_cut || (may_be_decided && lookahead_->GetAge() < kMinDeferralAge)) return false;
   // A partition whose rows are all candidates may never be caught up, so it follows the others between its rows.
   const bool follows_others = !is_contradicted && buffer_.deferred_row_count() >= kSupportingRowCount;
   buffer_.DeferCandidate(follows_others ? proposed.watermark : kMinWatermark);

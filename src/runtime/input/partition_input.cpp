@@ -58,6 +58,7 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
   if (start.state.append) {
     append_buffer_ = std::make_unique<AppendOrderBuffer>(start.state, table, replayed_overrides_);
     buffer_ = append_buffer_.get();
+    backlog_detector_.emplace(start.state.position, buffer_->watermark());
     buffer_->SetSessionBoundaries(table.session_boundaries);
     return;
   }
@@ -209,6 +210,7 @@ void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t un
   chunk->arrival.caught_up_time = caught_up_time_;
   const auto first_offset = chunk->offsets.empty() ? std::nullopt : std::optional(chunk->offsets.front());
   chunk->arrival.read_delay = read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count, now);
+  if (backlog_detector_) backlog_detector_->CheckChunk(*chunk, info_.name, table_);
   input_byte_count_ += chunk->input_byte_count;
   last_chunk_row_count_ = chunk->rows.row_count;
   const int64_t old_time = buffer_->GetOrderTime();
@@ -243,6 +245,8 @@ void PartitionInput::FollowProposedWatermark(Duration now) {
   }
   const int64_t watermark = std::min(watermark_buffer_->deferred_watermark(), table_.proposed.watermark);
   if (watermark <= buffer_->watermark()) return unconfirmed_advance_.reset();
+  // The cut waits for this advance, so the interval between the reads of a quiet partition must not delay it.
+  if (has_reader_signal_) ResumeReading(now);
   const bool is_at_readable_end =
       WasCaughtUpAtLastRead() || (WasAtOpenTransaction() && GetCaughtUpAge(now) <= kMinBacklogAge);
   if (is_at_readable_end && running_read_count_ == 0 && !has_reader_signal_) {

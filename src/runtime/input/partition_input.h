@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "runtime/engine.h"
+#include "runtime/input/ambiguous_backlog.h"
 #include "runtime/input/append_order_buffer.h"
 #include "runtime/input/idleness_timer.h"
 #include "runtime/input/outlier_detector.h"
@@ -150,6 +151,7 @@ class PartitionInput {
   std::vector<EndOffset> end_offsets_;  // Ascending, from the end of the last chunk.
 
   std::optional<TimedWatermark> unconfirmed_advance_;
+  std::optional<AmbiguousBacklogDetector> backlog_detector_;
   std::optional<OutlierDetector> outlier_detector_;
   std::unique_ptr<PartitionReader> reader_;
 };

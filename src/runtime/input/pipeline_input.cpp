@@ -34,6 +34,13 @@ size_t CountPartitions(const DataflowGraph& graph, int pipeline_index, const Ass
   return partition_count;
 }
 
+OrderKey GetProposedFrontier(const PartitionInput& input) {
+  if (input.WasIdleAtLastRead()) return kLastOrderKey;
+  const OrderKey frontier = input.buffer().GetFrontier();
+  const int64_t watermark = input.table().makes_timing_decisions ? input.GetProposedWatermark() : kMinWatermark;
+  return watermark > input.buffer().watermark() ? std::max(frontier, OrderKey{watermark}) : frontier;
+}
+
 }  // namespace
 
 PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, const Assignment& assignment,
@@ -92,12 +99,13 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   table.is_timestamp_order = is_timestamp_order_;
   table.index_in_pipeline = tables_.size() - 1;
   table.has_independent_watermarks = table.watermark_options.idle_timeout_ms == 0 && partitions.size() > 1;
+  if (step.watermark)
+    table.max_watermark_delay_ms = std::max<int64_t>(FindMaxWatermarkDelay(*step.table).value_or(0), 0);
   const bool has_outlier_rule =
       source->HasDeterministicOutliers() ||
       (table.makes_timing_decisions && CountPartitions(graph, pipeline_index_, assignment) > 1);
   if (step.watermark && has_outlier_rule &&
       (pipeline.mode == ScanMode::kWatermark || GetScanScope(pipeline.mode) != 0)) {
-    table.max_watermark_delay_ms = std::max<int64_t>(FindMaxWatermarkDelay(*step.table).value_or(0), 0);
     table.lookahead_decoder =
         std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, false, limits_.parallelism);
   } else {
@@ -139,10 +147,15 @@ void PipelineInput::UpdateEntry(size_t index) {
   Entry& entry = entries_[index];
   const PartitionInput& input = *entry.input;
   const PartitionBuffer& buffer = input.buffer();
-  if (const OrderKey frontier = buffer.GetFrontier(); frontier != entry.frontier) {
-    frontiers_.erase({std::exchange(entry.frontier, frontier), index});
-    frontiers_.insert({frontier, index});
-  }
+  const auto update_frontier = [index](const OrderKey& frontier, OrderKey& indexed_frontier, auto& frontiers) {
+    if (frontier == indexed_frontier) return;
+    frontiers.erase({std::exchange(indexed_frontier, frontier), index});
+    frontiers.insert({frontier, index});
+  };
+  update_frontier(buffer.GetFrontier(), entry.frontier, frontiers_);
+  if (has_cuts_ && !is_append_order_ && !is_timestamp_order_ &&
+      std::ranges::any_of(tables_, &TableScanState::makes_timing_decisions))
+    update_frontier(GetProposedFrontier(input), entry.proposed_frontier, proposed_frontiers_);
   std::optional<int64_t> priority = input.GetReadPriority();
   // Without cuts, partitions take turns.
   if (priority && !has_cuts_) priority = entry.read_priority.value_or(read_count_);
@@ -199,6 +212,35 @@ bool PipelineInput::HasRowsForEpoch() {
   return samples_.CountBelow(frontier, sample_count) == sample_count;
 }
 
+// A deferred value advances only while nothing is unread. Such partitions share one watermark, so their few rows wait
+// for each other, and would otherwise be read one epoch after another.
+bool PipelineInput::HasOwnReadQuota(const Entry& entry) const {
+  const bool follows_others = !proposed_frontiers_.empty() && entry.proposed_frontier > entry.frontier;
+  return entry.running_read_count == 0 && entry.row_count <= (follows_others ? kMinBatchRowsPerPartition : 0);
+}
+
+// A partition that is idle or has a deferred value holds the frontier, but advances only with the least of the others.
+// If that one were not read, each epoch would again pass only one partition (journal/bug-415-sparse-partitions.md).
+std::optional<size_t> PipelineInput::FindRequiredRead() {
+  const auto is_readable = [&](size_t index) {
+    return entries_[index].read_priority && entries_[index].running_read_count == 0;
+  };
+  if (const size_t index = frontiers_.begin()->second; is_readable(index) && !HasRowsForEpoch()) return index;
+  if (proposed_frontiers_.empty() || row_count_ >= proposal_quota_.max_row_count ||
+      byte_size_ >= limits_.read_ahead_bytes)
+    return std::nullopt;
+  const size_t index = proposed_frontiers_.begin()->second;
+  return is_readable(index) ? std::optional(index) : std::nullopt;
+}
+
+// The proposed frontier can decrease, so `samples_` must not count the rows below it.
+void PipelineInput::RenewProposalQuota() {
+  if (proposed_frontiers_.empty()) return;
+  const int64_t watermark = proposed_frontiers_.begin()->first.rank;
+  if (last_cut_.rank >= std::min(proposal_quota_.watermark, watermark))
+    proposal_quota_ = {watermark, row_count_ + GetBatchSize()};
+}
+
 void PipelineInput::StartReads(uint64_t priority) {
   // Timestamps are compared with the nodes' median time, which the first plan brings.
   if ((is_append_order_ || is_timestamp_order_) && !has_applied_plan_) return;
@@ -206,12 +248,10 @@ void PipelineInput::StartReads(uint64_t priority) {
     size_t index = read_queue_.begin()->second;
     if (IsFarAhead(entries_[index])) return;
     // A full buffer must not stop a partition that the next cut waits for, or one that may turn out to be idle.
-    if (IsBufferFull(has_cuts_ ? limits_.extra_batch_count : 0) &&
-        (!has_cuts_ || entries_[index].row_count + entries_[index].running_read_count != 0)) {
-      if (!has_cuts_) return;
-      index = frontiers_.begin()->second;
-      const Entry& entry = entries_[index];
-      if (!entry.read_priority || entry.running_read_count != 0 || HasRowsForEpoch()) return;
+    if (IsBufferFull(has_cuts_ ? limits_.extra_batch_count : 0) && (!has_cuts_ || !HasOwnReadQuota(entries_[index]))) {
+      const std::optional<size_t> required_index = has_cuts_ ? FindRequiredRead() : std::nullopt;
+      if (!required_index) return;
+      index = *required_index;
     }
     ++read_count_;
     // A partition has one read in the queue at a time. A busy one would fall behind if that waited for all others.
@@ -363,6 +403,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
     tables_.front().clocks = pipeline.clocks;
     tables_.front().clocks_time = now;
     ApplyCut(pipeline, tables);
+    RenewProposalQuota();
   }
   for (const Entry& entry : entries_) {
     if (plan.consumes_input && !is_append_order_ && entry.input->table().makes_timing_decisions) {

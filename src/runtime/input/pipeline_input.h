@@ -60,6 +60,7 @@ class PipelineInput {
   struct Entry {
     std::unique_ptr<PartitionInput> input;
     OrderKey frontier = kLastOrderKey;
+    OrderKey proposed_frontier = kLastOrderKey;
     OrderKey head = kLastOrderKey;
     std::optional<int64_t> read_priority;
     bool needs_cut = true;  // Even if it has no row below the cut.
@@ -85,6 +86,9 @@ class PipelineInput {
   size_t GetBatchSize() const;
   bool IsBufferFull(size_t extra_batch_count = 0) const;
   bool HasRowsForEpoch();
+  void RenewProposalQuota();
+  bool HasOwnReadQuota(const Entry& entry) const;     // Whether it may be read although the buffer is full.
+  std::optional<size_t> FindRequiredRead();           // Returns the index of an entry that the next cut waits for.
   bool IsFarAhead(const Entry& entry) const;          // It must be readable.
   const PartitionInput* FindWatermarkHolder() const;  // nullptr if all are idle.
   void ComputeReport(EpochReport& report);
@@ -111,6 +115,13 @@ class PipelineInput {
   bool has_applied_plan_ = false;
 
   absl::btree_set<std::pair<OrderKey, size_t>> frontiers_;
+  // Only in watermark order: the frontiers once idle partitions and deferred values have followed the other partitions.
+  absl::btree_set<std::pair<OrderKey, size_t>> proposed_frontiers_;
+  // Reads that raise the least of those may add one batch to a full buffer, until the cut has reached `watermark`.
+  struct {
+    int64_t watermark = kMinWatermark;
+    size_t max_row_count = 0;
+  } proposal_quota_;
   absl::btree_set<std::pair<int64_t, size_t>> read_queue_;
   size_t row_count_ = 0;
   size_t byte_size_ = 0;

@@ -117,6 +117,7 @@ void TableDecoder::FindSegments(const RecordChunk& chunk, DecodedChunk& decoded)
   decoded.offsets.resize(record_count);
   decoded.timestamps.resize(record_count);
   decoded.readable_timestamp = ClampToClock(chunk.readable_timestamp);
+  decoded.has_producer_timestamps = chunk.has_producer_timestamps;
   std::ranges::transform(chunk.records, decoded.offsets.begin(), &Record::offset);
   int64_t* timestamps = decoded.timestamps.data();
   if (has_timestamps) {

@@ -35,6 +35,7 @@ struct TableScanState {
 
   // Only in append order.
   bool is_idle = false;  // At the end of the last step before `last_cut`.
+  bool has_reported_ambiguous_backlog = false;
   ClockHistory clock_history;
   TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
   Duration clocks_time{};

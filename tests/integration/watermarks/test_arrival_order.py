@@ -11,10 +11,12 @@ from event_jobs import ObservedJob, verify_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import BOUNDED, run_job
-from known_bugs import mark_known_bug
+from lockstep_command import FAILED_STATUS, run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("arrival_order")
+
+STRICT_BACKLOG = {"scan.order.ambiguous-backlog": "fail"}
 
 
 def format_job(topic, options=None):
@@ -163,14 +165,25 @@ def test_records_that_a_producer_delays_take_effect_together(kafka, driver, tmp_
     verify_job(tmp_path)
 
 
-@mark_known_bug(34, is_deterministic=False)
-def test_delayed_records_take_effect_together_in_a_backlog(kafka, driver, tmp_path):
+def test_a_job_reports_a_straggler_whose_arrival_time_a_backlog_lacks(kafka, driver, tmp_path):
     """The job is stopped when both records arrive. An uninterrupted Flink job reads them at once, and keeps both."""
     topic = EventTopic(kafka, driver)
     topic.produce_seconds([1, 12])
-    run_until_window(tmp_path, format_job(topic), "totals", 0)
+    run_until_window(tmp_path, format_job(topic, STRICT_BACKLOG), "totals", 0)
     driver.produce(topic.name, make_delayed_messages(), {"linger.ms": 1000})
-    run_until_window(tmp_path, format_job(topic), "totals", 10)
+    expected_message = f"offset 3 of {topic.name}-0 is behind its partition's watermark"
+    assert expected_message in run_job(tmp_path, FAILED_STATUS).stderr
+    assert 10 not in read_totals(tmp_path, "totals")
+    assert run_until_window(tmp_path, format_job(topic), "totals", 10).count(expected_message) == 1
+
+
+def test_delayed_records_take_effect_together_in_a_backlog_with_append_times(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    driver.change_topic_settings(topic.name, {"message.timestamp.type": "LogAppendTime"})
+    topic.produce_seconds([1, 12])
+    run_until_window(tmp_path, format_job(topic, STRICT_BACKLOG), "totals", 0)
+    driver.produce(topic.name, make_delayed_messages(), {"linger.ms": 1000})
+    run_until_window(tmp_path, format_job(topic, STRICT_BACKLOG), "totals", 10)
     assert read_totals(tmp_path, "totals")[10] == 2
 
 
@@ -186,8 +199,7 @@ def test_a_transaction_takes_effect_at_its_commit_although_its_first_timestamp_i
     assert run_backfill(tmp_path, topic)[10] == 2
 
 
-@mark_known_bug(125, is_deterministic=False)
-def test_a_backfill_has_the_live_rows_if_a_producer_clock_is_fast(kafka, driver, tmp_path):
+def test_a_backfill_needs_the_overrides_if_a_producer_clock_is_fast(kafka, driver, tmp_path):
     """The leading record's Kafka timestamp is after the straggler's, although it arrives first."""
     topic = EventTopic(kafka, driver, partition_count=2)
 
@@ -195,7 +207,13 @@ def test_a_backfill_has_the_live_rows_if_a_producer_clock_is_fast(kafka, driver,
         driver.produce(topic.name, [make_leading_message(round((time.time() + 3.5) * 1000))])
 
     run_job_with_straggler(tmp_path, topic, send_leading_record)
-    assert run_backfill(tmp_path, topic)[10] == read_totals(tmp_path, "totals")[10]
+    backfill_directory = tmp_path / "backfill"
+    backfill_directory.mkdir()
+    (backfill_directory / "job.sql").write_text(format_job(topic, BOUNDED | STRICT_BACKLOG))
+    assert "replay that job's --overrides" in run_job(backfill_directory, FAILED_STATUS).stderr
+    (backfill_directory / "overrides").write_text(run_lockstep(tmp_path, "audit", "job.sql", "--overrides").stdout)
+    run_lockstep(backfill_directory, "run", "job.sql", "--overrides", "overrides")
+    assert read_totals(backfill_directory, "totals")[10] == read_totals(tmp_path, "totals")[10]
 
 
 def test_a_future_event_time_does_not_make_its_partition_late_in_watermark_order(kafka, driver, tmp_path):

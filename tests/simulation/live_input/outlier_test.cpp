@@ -28,19 +28,24 @@ constexpr std::string_view kJoinQuery = R"(
 // Runs one engine to the end of its input, and keeps its output.
 class RecordingHost final : public EngineHost {
  public:
+  explicit RecordingHost(size_t batch_size = 0) : batch_size_(batch_size) {}
+
   void SendFrame(int /*node_index*/, std::string /*frame*/) override { FAIL() << "there is only one node"; }
   void StageOutput(OutputSegment segment) override { segments_.push_back(std::move(segment)); }
   void SaveSnapshot(NodeSnapshot /*snapshot*/) override { is_saved_ = true; }
   void ReportFailure(std::exception_ptr error) override { std::rethrow_exception(error); }
   void ReportEndOfInput() override { has_ended_ = true; }
 
-  std::vector<std::string> Run(const std::shared_ptr<const PhysicalPlan>& plan, const RecordedTable& table,
-                               Scheduler& scheduler) {
+  // `observe_engine` runs after each event until the end of the input.
+  std::vector<std::string> Run(
+      const std::shared_ptr<const PhysicalPlan>& plan, const RecordedTable& table, Scheduler& scheduler,
+      const std::function<void(const Engine&)>& observe_engine = [](const Engine&) {}) {
     Assignment assignment{.key_groups = {{0, kKeyGroupCount}}};
     for (const PartitionInfo& partition : table.partitions) assignment.partitions[0].push_back({partition});
     SimulatedProcess process(scheduler);
-    const std::shared_ptr<Engine> engine = StartEngine(plan, assignment, {}, {.parallelism = 2}, process, *this);
-    while (!has_ended_) scheduler.RunNextEvent();
+    const std::shared_ptr<Engine> engine =
+        StartEngine(plan, assignment, {}, {.parallelism = 2, .batch_size = batch_size_}, process, *this);
+    for (; !has_ended_; observe_engine(*engine)) scheduler.RunNextEvent();
     engine->RequestCheckpoint(false);
     while (!is_saved_) scheduler.RunNextEvent();
     bool is_stopped = false;
@@ -57,10 +62,20 @@ class RecordingHost final : public EngineHost {
   }
 
  private:
+  const size_t batch_size_;
   std::vector<OutputSegment> segments_;
   bool has_ended_ = false;
   bool is_saved_ = false;
 };
+
+void WriteJob(const std::filesystem::path& directory, std::string_view query) {
+  std::ofstream(directory / "job.sql") << R"(
+    CREATE TABLE event (id BIGINT, kind INT, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+    WITH ('connector' = 'filesystem', 'path' = 'input', 'format' = 'csv');
+    CREATE TABLE output (first_value_ BIGINT, second_value BIGINT, third_value BIGINT)
+    WITH ('connector' = 'filesystem', 'path' = 'output', 'format' = 'csv');
+    INSERT INTO output)" << query;
+}
 
 // Partition 1 has one record 60 s ahead of its others. On files that is an outlier and harms no other record, so live
 // input must give the same rows however the records arrive.
@@ -76,12 +91,7 @@ class LiveOutlierTest : public testing::TestWithParam<std::string_view> {
                             second % 60);
       }
     }
-    std::ofstream(directory_ / "job.sql") << R"(
-      CREATE TABLE event (id BIGINT, kind INT, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
-      WITH ('connector' = 'filesystem', 'path' = 'input', 'format' = 'csv');
-      CREATE TABLE output (first_value_ BIGINT, second_value BIGINT, third_value BIGINT)
-      WITH ('connector' = 'filesystem', 'path' = 'output', 'format' = 'csv');
-      INSERT INTO output)" << GetParam();
+    WriteJob(directory_, GetParam());
   }
 
   void TearDown() override { std::filesystem::remove_all(directory_); }
@@ -121,6 +131,52 @@ TEST_P(LiveOutlierTest, LaterRowsTakeBackTheJump) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Queries, LiveOutlierTest, testing::Values(kWindowQuery, kJoinQuery));
+
+// A leading partition keeps the buffer full, and the sparse partition's only record is deferred.
+TEST(SparsePartitionTest, DeferredValueDoesNotLimitAnEpochToOnePartition) {
+  constexpr int kDensePartitionCount = 400;
+  constexpr int kLeadingRowCount = 200'000;
+  constexpr int kRowsPerSecond = 25;
+  constexpr int kFirstSparseSecond = 30;
+  constexpr int kEndSecond = 40;
+  const auto directory = std::filesystem::temp_directory_path() / fmt::format("lockstep-sparse-{}", getpid());
+  std::filesystem::create_directories(directory / "input");
+  BurstTable bursts = {{{std::chrono::seconds(kFirstSparseSecond), 1}, {std::chrono::seconds(kEndSecond), 1}}};
+  std::ofstream(directory / "input/000") << fmt::format("0,0,2020-01-01 00:00:{}\n", kFirstSparseSecond);
+  for (int partition = 1; partition <= kDensePartitionCount; ++partition) {
+    std::ofstream file(directory / fmt::format("input/{:03}", partition));
+    std::vector<Burst>& partition_bursts = bursts.emplace_back();
+    for (int64_t second = 1; second <= kEndSecond; ++second) {
+      for (int row = 0; row < kRowsPerSecond; ++row)
+        file << fmt::format("0,0,2020-01-01 00:00:{:02}.{:03}\n", second, partition);
+      partition_bursts.push_back({std::chrono::seconds(second), second * kRowsPerSecond});
+    }
+  }
+  std::ofstream leading_file(directory / "input/leading");
+  for (int row = 0; row < kLeadingRowCount; ++row) leading_file << "0,0,2020-01-01 00:00:59\n";
+  leading_file.close();
+  bursts.push_back({{{}, kLeadingRowCount}, {std::chrono::seconds(kEndSecond), kLeadingRowCount}});
+  WriteJob(directory, kWindowQuery);
+  const Workload workload = LoadWorkload(directory);
+  Scheduler scheduler(1);
+  JobConnectors connectors = workload.connectors;
+  connectors.sources[0] = CreatePacedSource(workload.tables.at(0), scheduler, {.is_live = true, .bursts = bursts});
+  const auto plan = std::make_shared<const PhysicalPlan>(CreatePhysicalPlan(workload.plan, connectors, {}));
+  std::optional<uint64_t> first_epoch_count;  // At the sparse record.
+  EngineMetrics metrics;                      // When the rows before it have been consumed.
+  std::vector<std::string> rows =
+      RecordingHost(/*batch_size=*/32768).Run(plan, workload.tables.at(0), scheduler, [&](const Engine& engine) {
+        constexpr uint64_t kEarlierRowCount = uint64_t{kFirstSparseSecond - 1} * kRowsPerSecond * kDensePartitionCount;
+        if (scheduler.now() < std::chrono::seconds(kFirstSparseSecond) || metrics.input_row_count >= kEarlierRowCount)
+          return;
+        metrics = engine.GetMetrics();
+        if (!first_epoch_count) first_epoch_count = metrics.epoch_count;
+      });
+  std::filesystem::remove_all(directory);
+  EXPECT_LT(metrics.epoch_count - first_epoch_count.value(), kDensePartitionCount / 4);
+  std::ranges::sort(rows);
+  EXPECT_EQ(rows, workload.expected_rows.value().at(1));
+}
 
 }  // namespace
 }  // namespace lockstep

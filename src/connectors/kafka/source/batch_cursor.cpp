@@ -214,6 +214,7 @@ void BatchCursor::AppendRecords(const RecordBatch& batch, std::string_view recor
   const int64_t stop_offset = partition_->stop_offset;
   const bool has_log_append_time = batch.has_log_append_time();
   const int64_t base_timestamp = has_log_append_time ? batch.max_timestamp() : batch.base_timestamp();
+  chunk.has_producer_timestamps |= !has_log_append_time;
   constexpr size_t kMinRecordSize = 6;
   if (std::cmp_greater(batch.record_count(), records.size() / kMinRecordSize)) {
     throw JobError("corrupt record batch: {} bytes cannot hold {} records", records.size(), batch.record_count());

@@ -1,0 +1,51 @@
+#include "runtime/input/ambiguous_backlog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+void ReportAmbiguousRecord(std::string_view partition_name, int64_t offset, TableScanState& table) {
+  const std::string message = fmt::format(
+      "table '{}' reads a backlog with the timestamp type CreateTime, in which offset {} of {} is behind its "
+      "partition's watermark. Whether such records are late follows the producers' timestamps, and can differ from a "
+      "job that read them on arrival. Give the topic 'message.timestamp.type' = 'LogAppendTime', allow a longer "
+      "watermark delay, or replay that job's --overrides",
+      table.name, offset, partition_name);
+  // Off by default, since every recovery reads a backlog. Turn it on for a backfill that must equal a live job
+  // (journal/bug-034-late-readable-records.md).
+  if (table.watermark_options.fails_on_ambiguous_backlog)
+    throw JobError("{}. To continue, set 'scan.order.ambiguous-backlog' = 'warn'", message);
+  table.has_reported_ambiguous_backlog = true;
+  spdlog::warn("{}", message);
+}
+
+}  // namespace
+
+void AmbiguousBacklogDetector::CheckChunk(const DecodedChunk& chunk, std::string_view partition_name,
+                                          TableScanState& table) {
+  if (chunk.error || !table.makes_timing_decisions || table.has_reported_ambiguous_backlog) return;
+  const auto is_behind = [&](int64_t proposal, int64_t watermark) {
+    return proposal <= watermark &&
+           std::cmp_greater_equal(static_cast<uint64_t>(watermark) - proposal, table.max_watermark_delay_ms);
+  };
+  int64_t watermark = watermark_;
+  for (const RecordSegment& segment : chunk.segments) watermark_ = std::max(watermark_, segment.max_watermark);
+  // The summaries usually rule such a record out, so that no row is visited under the engine's mutex.
+  if (!chunk.has_producer_timestamps || !chunk.arrival.is_backlog || watermark_ == kMinWatermark ||
+      !is_behind(chunk.min_watermark, watermark_)) {
+    return;
+  }
+  const std::span<const int64_t> positions = chunk.GetPositions();
+  const int64_t* proposals = chunk.watermarks->data<int64_t>();
+  for (size_t row = 0; row < positions.size(); ++row) {
+    if (proposals[row] == kMinWatermark || positions[row] < first_position_) continue;
+    if (is_behind(proposals[row], watermark))
+      return ReportAmbiguousRecord(partition_name, GetOffset(positions[row]), table);
+    watermark = std::max(watermark, proposals[row]);
+  }
+}
+
+}  // namespace lockstep
