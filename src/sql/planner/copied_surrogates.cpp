@@ -287,12 +287,15 @@ void AddSurrogateChecks(CalcNode& calc, const LogicalNode& input, std::vector<in
   for (const ExpressionPtr& projection : calc.projections) add_check(projection, calc.filter);
 }
 
-// Merges into `node` the Calc with which MarkWindowInput has reordered its input, if any.
-void MergeColumnOrder(LogicalNode& node) {
+// Merges into `node` the Calc with which MarkWindowInput has reordered its `original_input`, if any.
+void MergeColumnOrder(const LogicalNode& original_input, LogicalNode& node) {
+  if (!std::holds_alternative<WindowAssignNode>(original_input.operation)) return;
   auto* calc = std::get_if<CalcNode>(&node.operation);
   const LogicalNodePtr input = node.inputs[0];
   const auto* order = std::get_if<CalcNode>(&input->operation);
   if (calc == nullptr || order == nullptr) return;
+  LOCKSTEP_CHECK(!order->filter && order->checks.empty(), "the merge would drop a filter or {} checks",
+                 order->checks.size());
   const auto renumber = [&](ExpressionPtr& value) {
     value = RenumberColumns(value, [&](int column) { return order->projections.at(column)->column_index; });
   };
@@ -310,7 +313,7 @@ LogicalNodePtr AddChecksBelow(const LogicalNodePtr& root, bool feeds_state) {
     std::vector<int> marked_columns;
     AddSurrogateChecks(*calc, *node->inputs[0], marked_columns);
     node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
-    MergeColumnOrder(*node);
+    MergeColumnOrder(*root->inputs[0], *node);
   }
   feeds_state |= calc == nullptr && !std::holds_alternative<UnionNode>(node->operation) && OutputsSerializedRows(*root);
   for (LogicalNodePtr& input : node->inputs) input = AddChecksBelow(input, feeds_state);
@@ -329,7 +332,7 @@ LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkStr
   }
   // The input comes last, because its new marked columns can have calls too.
   node->inputs[0] = MarkCalcExpressions(AppendMarkedColumns(node->inputs[0], marked_columns), mark_columns);
-  MergeColumnOrder(*node);
+  MergeColumnOrder(*root->inputs[0], *node);
   return node;
 }
 
