@@ -66,6 +66,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
     pipeline.proposed = reported.proposed;
     pipeline.tables = reported.tables;
     pipeline.has_buffered_rows = reported.has_buffered_rows;
+    pipeline.max_clock = reported.max_clock;
     if (reported.proposed.watermark != kMaxWatermark) {
       pipeline.proposed.watermark = ResolveTie(reported.proposed.watermark, reported, is_stuck);
     }

@@ -18,14 +18,13 @@ constexpr size_t kMaxWallTimeCount = 7;
 template <typename Report>
 auto TieReportFields(Report& report) {
   return std::pair(std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark,
-                            report.proposed.watermark, report.proposed.has_backlog, report.has_buffered_rows),
+                            report.proposed.watermark, report.proposed.has_backlog),
                    std::tie(report.clocks, report.caught_up_age, report.is_unreachable));
 }
 
 template <typename Plan>
 auto TiePlanFields(Plan& plan) {
-  return std::pair(std::tie(plan.cut, plan.idle_watermark, plan.proposed.watermark, plan.proposed.has_backlog,
-                            plan.has_buffered_rows),
+  return std::pair(std::tie(plan.cut, plan.idle_watermark, plan.proposed.watermark, plan.proposed.has_backlog),
                    std::tie(plan.clocks, plan.delayed_step));
 }
 
@@ -36,7 +35,9 @@ void WritePipeline(const Fields& fields, const Message& pipeline, ByteWriter& wr
   std::apply(write_fields, fields.first);
   writer.WriteVarint(pipeline.tables.size());
   for (const TableWatermarks& table : pipeline.tables) writer.Write(table);
-  writer.WriteVarint(steps.size());
+  const bool has_timestamp_fields = pipeline.has_buffered_rows || pipeline.max_clock != kMinClock;
+  writer.WriteVarint(2 * steps.size() + (has_timestamp_fields ? 1 : 0));
+  if (has_timestamp_fields) write_fields(pipeline.has_buffered_rows, pipeline.max_clock);
   for (const StepSummary& step : steps) writer.Write(step);
   if (!steps.empty()) std::apply(write_fields, fields.second);
 }
@@ -48,7 +49,9 @@ void ReadPipeline(ByteReader& reader, const Fields& fields, Message& pipeline) {
   std::apply(read_fields, fields.first);
   for (uint64_t count = reader.ReadVarint(); count > 0; --count)
     pipeline.tables.push_back(reader.Read<TableWatermarks>());
-  for (uint64_t count = reader.ReadVarint(); count > 0; --count) steps.push_back(reader.Read<StepSummary>());
+  const uint64_t header = reader.ReadVarint();
+  if (header % 2 != 0) read_fields(pipeline.has_buffered_rows, pipeline.max_clock);
+  for (uint64_t count = header / 2; count > 0; --count) steps.push_back(reader.Read<StepSummary>());
   if (!steps.empty()) std::apply(read_fields, fields.second);
 }
 
@@ -90,6 +93,7 @@ void MergePipeline(const PipelineReport& added, PipelineReport& own) {
   }
   own.caught_up_age = std::max(own.caught_up_age, added.caught_up_age);
   own.has_buffered_rows |= added.has_buffered_rows;
+  own.max_clock = std::max(own.max_clock, added.max_clock);
   own.is_unreachable |= added.is_unreachable;
   own.clocks.latest = std::max(own.clocks.latest, added.clocks.latest);
   std::ranges::transform(own.clocks.settled, added.clocks.settled, own.clocks.settled.begin(), std::ranges::max);

@@ -91,7 +91,9 @@ struct PipelineReport {
   bool is_unreachable = false;               // An unreachable partition holds the last cut.
   int64_t delayed_step = kMinWatermark;      // Set on node 0, by StepMerger::AlignCuts.
 
-  bool has_buffered_rows = false;  // For timestamp order.
+  // For timestamp order.
+  bool has_buffered_rows = false;
+  int64_t max_clock = kMinClock;
 };
 
 // Says that a subtree of nodes is ready for the next epoch.
@@ -128,6 +130,7 @@ struct PipelinePlan {
   ProposedWatermark proposed;
   std::vector<TableWatermarks> tables;
   bool has_buffered_rows = false;
+  int64_t max_clock = kMinClock;
 };
 
 // Starts the next epoch on every node.

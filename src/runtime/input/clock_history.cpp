@@ -21,8 +21,12 @@ TableClocks ClockHistory::GetClocks(Duration settled_time) {
     clock = GetClockAt(time);
     time -= TableClocks::kSampleInterval;
   }
-  while (clocks_.size() > 1 && std::next(clocks_.begin())->first <= time) clocks_.erase(clocks_.begin());
+  DiscardClocksBefore(time);
   return result;
+}
+
+void ClockHistory::DiscardClocksBefore(Duration time) {
+  while (clocks_.size() > 1 && std::next(clocks_.begin())->first <= time) clocks_.erase(clocks_.begin());
 }
 
 }  // namespace lockstep

@@ -16,9 +16,10 @@ class ClockHistory {
   // `settled_time` is the present minus the table's maximum append delay, and never decreases.
   TableClocks GetClocks(Duration settled_time);
 
- private:
   int64_t GetClockAt(Duration time) const;
+  void DiscardClocksBefore(Duration time);
 
+ private:
   absl::btree_map<Duration, int64_t> clocks_;  // The values ascend too.
 };
 

@@ -25,15 +25,18 @@ void CutAlignment::AlignCuts(EpochReport& report) const {
   for (const std::set<int>& group : groups_) {
     OrderKey cut = kLastOrderKey;
     bool has_buffered_rows = false;
+    int64_t max_clock = kMinClock;
     for (const int index : group) {
       cut = std::min(cut, report.pipelines[index].max_cut);
       has_buffered_rows |= report.pipelines[index].has_buffered_rows;
+      max_clock = std::max(max_clock, report.pipelines[index].max_clock);
     }
     for (const int index : group) {
       PipelineReport& pipeline = report.pipelines[index];
       // A table ends with its last row, whatever the others do.
       if (pipeline.max_cut != kLastOrderKey || pipeline.has_buffered_rows) pipeline.max_cut = cut;
       pipeline.has_buffered_rows = has_buffered_rows;
+      pipeline.max_clock = max_clock;
     }
   }
 }

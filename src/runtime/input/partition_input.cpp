@@ -185,6 +185,8 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
     }
     caught_up_time_ = std::max(caught_up_time_, caught_up_time);
     if (caught_up_time && append_buffer_ && table_.can_gain_records) RaiseClock();
+    if (caught_up_time && timestamp_buffer_ && status == ReadStatus::kCaughtUp)
+      timestamp_buffer_->RaiseClock(table_.clock_history.GetClockAt(*caught_up_time));
   }
   if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) buffer_->MarkFinished();
   if (outlier_detector_) outlier_detector_->ClassifyCandidates();
@@ -309,9 +311,10 @@ void PartitionInput::FollowTableClock(Duration now) {
   RefreshStatusIfDue(now);
 }
 
-void PartitionInput::AdvanceFrontierIfCaughtUp(Duration now) {
-  if (caught_up_time_ && timestamp_buffer_->AdvanceFrontier(*caught_up_time_)) NotifyChange();
-  RefreshStatusIfDue(now);
+// The cut stands still while no row waits, so that a job without input has few epochs.
+void PartitionInput::FollowOtherPartitions(const PipelinePlan& plan, Duration now) {
+  if (plan.has_buffered_rows && caught_up_time_ && timestamp_buffer_->AdvanceFrontier(*caught_up_time_)) NotifyChange();
+  if (plan.has_buffered_rows || timestamp_buffer_->clock() < plan.max_clock) RefreshStatusIfDue(now);
 }
 
 void PartitionInput::RefreshStatusIfDue(Duration now) {

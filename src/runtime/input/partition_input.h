@@ -28,6 +28,7 @@ class PartitionInput {
   const TableScanState& table() const { return table_; }
   const PartitionBuffer& buffer() const { return *buffer_; }
   const AppendOrderBuffer& append_buffer() const { return *append_buffer_; }
+  const TimestampOrderBuffer& timestamp_buffer() const { return *timestamp_buffer_; }
   int running_read_count() const { return running_read_count_; }
   size_t last_chunk_row_count() const { return last_chunk_row_count_; }
   uint64_t input_byte_count() const { return input_byte_count_; }
@@ -73,8 +74,8 @@ class PartitionInput {
   void UpdateActivity(Duration now);
   void FollowTableClock(Duration now);
 
-  // In timestamp order: call it with each plan while rows wait for a cut.
-  void AdvanceFrontierIfCaughtUp(Duration now);
+  // In timestamp order: call it with each plan.
+  void FollowOtherPartitions(const PipelinePlan& plan, Duration now);
 
  private:
   struct CompletedRead {

@@ -307,7 +307,12 @@ void PipelineInput::ComputeReport(EpochReport& report) {
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
   }
-  pipeline.has_buffered_rows = is_timestamp_order_ && row_count_ != 0;
+  if (is_timestamp_order_) {
+    pipeline.has_buffered_rows = row_count_ != 0;
+    for (const Entry& entry : entries_)
+      pipeline.max_clock = std::max(pipeline.max_clock, entry.input->timestamp_buffer().clock());
+    return;
+  }
   is_append_order_ ? ReportSteps(pipeline) : ReportIdleness(report);
 }
 
@@ -402,6 +407,10 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   if (plan.consumes_input) {
     tables_.front().clocks = pipeline.clocks;
     tables_.front().clocks_time = now;
+    if (is_timestamp_order_) {
+      tables_.front().clock_history.RecordClock(now, pipeline.max_clock);
+      tables_.front().clock_history.DiscardClocksBefore(now - 2 * kMaxCaughtUpAge);
+    }
     ApplyCut(pipeline, tables);
     RenewProposalQuota();
   }
@@ -409,7 +418,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
     if (plan.consumes_input && !is_append_order_ && entry.input->table().makes_timing_decisions) {
       entry.input->FollowProposedWatermark(now);
     }
-    if (plan.consumes_input && pipeline.has_buffered_rows) entry.input->AdvanceFrontierIfCaughtUp(now);
+    if (plan.consumes_input && is_timestamp_order_) entry.input->FollowOtherPartitions(pipeline, now);
     if (!entry.was_caught_up) continue;
     entry.input->ResumeReading(now - read_interval);
     if (!plan.consumes_input || !entry.input->table().can_gain_records) continue;

@@ -33,10 +33,11 @@ struct TableScanState {
   bool has_independent_watermarks = false;
   int64_t min_watermark = kMinWatermark;  // Of the partitions that `proposed` covers, from the last plan.
 
+  ClockHistory clock_history;  // Of this node in append order, and of all nodes in timestamp order.
+
   // Only in append order.
   bool is_idle = false;  // At the end of the last step before `last_cut`.
   bool has_reported_ambiguous_backlog = false;
-  ClockHistory clock_history;
   TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
   Duration clocks_time{};
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.

@@ -24,6 +24,12 @@ class TimestampOrderBuffer final : public PartitionBuffer {
   // Records that nothing was unread at the monotonic time `caught_up_time`. Returns whether the frontier has moved.
   bool AdvanceFrontier(Duration caught_up_time);
 
+  int64_t clock() const { return clock_; }
+
+  // Takes a clock that some partition had before this one's next record was appended. So the rows of a producer whose
+  // clock is behind are still ranked by their arrival.
+  void RaiseClock(int64_t clock) { clock_ = std::max(clock_, clock); }
+
   void MarkFinished() override { is_input_finished_ = true; }
   int64_t GetOrderTime() const override { return std::max(clock_, min_cut_rank_); }
   bool NeedsCut() const override;

@@ -1,5 +1,6 @@
 """The partitions of a Kafka sink are as ordered as the job's input, on any number of nodes."""
 
+import dataclasses
 import itertools
 import json
 import time
@@ -61,6 +62,18 @@ def measure_disorder_ms(partitions):
             max_time_ms = max(max_time_ms, row["ms"])
             disorder_ms = max(disorder_ms, max_time_ms - row["ms"])
     return disorder_ms
+
+
+def test_rows_of_a_producer_whose_clock_is_behind_keep_their_arrival_order(kafka, driver, tmp_path):
+    topic, output_topic = write_copy_job(kafka, driver, tmp_path, 1)
+    with RunningJob(tmp_path, "--nodes", 2, "--checkpoint-interval", "6s") as job:
+        job.wait_for_checkpoints(1)
+        driver.produce(topic, [make_event(0, time.time_ns() // 10**6)])
+        time.sleep(4)
+        message = make_event(1, time.time_ns() // 10**6)
+        driver.produce(topic, [dataclasses.replace(message, timestamp=message.timestamp - 60_000)])
+        wait_for_rows(job, driver, output_topic, 2)
+    assert measure_disorder_ms(consume_partitions(driver, output_topic)) == 0
 
 
 def test_live_rows_of_all_nodes_are_merged(kafka, driver, tmp_path):
