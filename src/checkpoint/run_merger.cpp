@@ -115,7 +115,7 @@ class RunMerger {
       ReadSortedRow(reader, {});
       const char* end = reader.remaining().data();
       if (parts.empty() || std::cmp_greater(end - parts.back().data(), run_buffer_bytes_)) parts.emplace_back(begin, 0);
-      parts.back() = {parts.back().data(), end};
+      parts.back() = std::string_view(parts.back().data(), parts.back().size() + (end - begin));
     }
     for (; parts.size() > 1; parts.pop_back()) {
       cursor.pieces.push_back({parts.back().size(), ComputeChecksum(parts.back())});

@@ -9,7 +9,8 @@ from collections import Counter, defaultdict
 import pytest
 from background_process import RunningJob
 from kafka_driver import Message
-from kafka_jobs import create_topic, get_table_options, write_job
+from kafka_jobs import BOUNDED, create_topic, format_options, get_table_options, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 
 pytestmark = pytest.mark.xdist_group("output_order")
@@ -102,6 +103,27 @@ def test_backlog_is_in_order_across_checkpoints_and_a_recovery(kafka, driver, tm
             wait_for_rows(job, driver, output_topic, row_count)
     partitions = consume_partitions(driver, output_topic)
     assert list_ids(partitions) == ids
+    assert measure_disorder_ms(partitions) == 0
+
+
+@pytest.mark.parametrize("has_window_query", [False, pytest.param(True, marks=mark_known_bug(429))])
+def test_union_of_bounded_tables_is_in_order(kafka, driver, tmp_path, has_window_query):
+    output_topic = create_topic(driver)
+    sql = f"""CREATE TABLE results ({COLUMNS}) WITH ({format_options(get_table_options(kafka, output_topic))});
+        CREATE TABLE counts (n BIGINT) WITH ('connector' = 'blackhole');"""
+    for index in range(2):
+        topic = create_input_topic(driver)
+        driver.produce(topic, [make_event(id_, START_MS + 100 * id_) for id_ in range(index, 600, 2)])
+        sql += f"""CREATE TABLE events_{index} ({COLUMNS}, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts)
+            WITH ({format_options(get_table_options(kafka, topic) | BOUNDED)});"""
+    inserts = "INSERT INTO results SELECT id, ms FROM events_0 UNION ALL SELECT id, ms FROM events_1;"
+    if has_window_query:
+        inserts += """INSERT INTO counts SELECT COUNT(*)
+            FROM TUMBLE(TABLE events_0, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end;"""
+    (tmp_path / "job.sql").write_text(f"{sql} EXECUTE STATEMENT SET BEGIN {inserts} END;")
+    run_lockstep(tmp_path, "run", "job.sql")
+    partitions = consume_partitions(driver, output_topic)
+    assert list_ids(partitions) == list(range(600))
     assert measure_disorder_ms(partitions) == 0
 
 
