@@ -63,6 +63,28 @@ std::vector<OutlierRange> ListOutlierRanges(const TableDefinition& table, const 
   return ranges;
 }
 
+void RestoreOutlierRanges(int table_index, const std::vector<OutlierRange>& ranges, ProgressList& progress_list) {
+  uint64_t outlier_count = 0;
+  for (const proto::PartitionProgress& progress : progress_list) {
+    if (progress.table_index() != table_index) continue;
+    if (progress.partition_index() != 0) return;
+    outlier_count = std::max(outlier_count, progress.outlier_count());
+  }
+  for (proto::PartitionProgress& progress : progress_list) {
+    if (progress.table_index() != table_index || progress.outlier_count() != outlier_count ||
+        progress.ranged_outlier_count() == outlier_count) {
+      continue;
+    }
+    progress.set_ranged_outlier_count(outlier_count);
+    progress.clear_outlier_ranges();
+    for (const OutlierRange& range : ranges) {
+      proto::OutlierRange& entry = *progress.add_outlier_ranges();
+      entry.set_min_watermark(range.min_watermark);
+      entry.set_max_watermark(range.max_watermark);
+    }
+  }
+}
+
 std::vector<OutlierGap> FindOutlierGaps(const LogicalNode& root, const MissedInput& input) {
   const TableDefinition& table = *input.table;
   const bool has_local_times =

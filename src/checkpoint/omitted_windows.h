@@ -19,6 +19,10 @@ using AuditReader = std::function<void(const std::function<void(std::string_view
 std::vector<OutlierRange> ListOutlierRanges(const TableDefinition& table, const ProgressList& progress_list,
                                             const AuditReader& read_audit);
 
+// If the table has one partition, gives `ranges` from ListOutlierRanges to the positions that have passed all its
+// outliers and lack some ranges. A query without the outlier rule derives its first watermark from them.
+void RestoreOutlierRanges(int table_index, const std::vector<OutlierRange>& ranges, ProgressList& progress_list);
+
 // What the job has read of a table before a query started.
 struct MissedInput {
   TablePtr table;

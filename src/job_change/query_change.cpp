@@ -587,6 +587,7 @@ class QueryChanges {
       const auto [entry, is_new] = outliers_.try_emplace(table_index);
       if (is_new) entry->second = ListOutlierRanges(*table, saved_progress_, read_audit_);
       if (entry->second.empty()) continue;
+      RestoreOutlierRanges(table_index, entry->second, *manifest_.mutable_progress());
       MissedInput input{table, FindMaxReadTime(table_index).value_or(kMinWatermark),
                         GetTable(saved_, table_index).max_watermark_delay_ms(), entry->second};
       for (const proto::EventTimeBound& bound : spec_.event_time_bounds()) {

@@ -3,6 +3,16 @@
 #include "runtime/input/partition_buffer.h"
 
 namespace lockstep {
+namespace {
+
+// Returns the watermark that the rows up to `state` give without the outlier rule.
+int64_t GetWatermarkWithOutliers(const PartitionState& state) {
+  int64_t watermark = state.watermark;
+  for (const OutlierRange& range : state.outlier_ranges) watermark = std::max(watermark, range.max_watermark);
+  return watermark;
+}
+
+}  // namespace
 
 ScanMode ChooseRestoredMode(const std::set<ScanMode>& restored_modes, ScanMode mode) {
   return restored_modes.empty() || restored_modes.contains(mode) ? mode : *restored_modes.begin();
@@ -35,6 +45,8 @@ std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState
         restored != nullptr ? *restored : PartitionState{table.table_index, index, pipeline.is_ordered}});
     if (restored != nullptr) restored_state = *restored;
     state.mode = pipeline.mode;
+    // The position may be that of a pipeline with the outlier rule.
+    if (pipeline.mode == ScanMode::kSinglePartition) state.watermark = GetWatermarkWithOutliers(state);
     const int64_t partition_id = MakePartitionId(table.table_index, index);
     if (order != ScanOrder::kAppend) {
       state.append.reset();
