@@ -14,3 +14,8 @@ and so the name of its state.
 
 **Failed attempt.** `FormatTreeShape` skipped a Calc that only checks, as the version 1 signature does. The store was still refused, so another part of the
 state's name differs too; `subtree_signature` was not examined. A fix must also skip that Calc in the node indexes that `OperatorTree` saves with each entry.
+
+**Fix.** The other part was `subtree_signature`. Skipping the Calc in every name would have lost the state of 0.3.0, which has it. So a subtree takes the name without its
+check nodes only if the job has that name and not the other. It then leaves them out of its node indexes for the rest of the job, and still runs their checks.
+
+**Rejected.** Compiling such a query without `ReplaceKeyAverages`. It needs no change of the operator, but a sum that wraps would give a wrong row instead of an error.

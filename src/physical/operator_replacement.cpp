@@ -8,6 +8,7 @@
 #include "physical/node_properties.h"
 #include "physical/operator_steps.h"
 #include "physical/serial_subtree.h"
+#include "plan/check_nodes.h"
 #include "plan/fire_time_order.h"
 #include "plan/idle_inputs.h"
 
@@ -283,6 +284,10 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
   if (!node.fallback_reason.empty()) node.mode = ExecutionMode::kReference;
   if (IsStateful(*root)) {
     node.subtree_signature = options.signature_scheme->identify_subtree(*root, start_checkpoint_id);
+    if (const LogicalNodePtr unchecked_root = RemoveCheckNodes(root); unchecked_root != root) {
+      node.unchecked_subtree_signature =
+          options.signature_scheme->identify_subtree(*unchecked_root, start_checkpoint_id);
+    }
     node.needs_ordered_input = !DescribeNodeOrderSensitivity(*root).empty();
     ReplaceStatefulNode(node);
     if (scan_mode == ScanMode::kAppend && !options.skippable_tables.empty() &&

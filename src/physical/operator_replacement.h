@@ -42,6 +42,8 @@ struct ReplacedNode {
 
   // The remaining members are for stateful nodes.
   std::string subtree_signature;  // Replaces `signature` in the identity of a kReferenceSubtree.
+  // That of a release that planned no check nodes (plan/check_nodes.h). Empty if the subtree has none.
+  std::string unchecked_subtree_signature;
   bool needs_ordered_input = false;
   bool needs_ordered_output = false;
   bool feeds_state = false;  // A stateful node is above it.

@@ -48,7 +48,8 @@ std::map<int, int> CountPartitions(const OperatorStreams& streams, const Operato
   return partition_counts;
 }
 
-void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams, OperatorStep& step) {
+void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams, NodeNumbering numbering,
+                        OperatorStep& step) {
   const size_t row_input_count = step.inputs.size();
   step.inputs.push_back(CreateWatermarkInput(streams));
   for (OperatorInput& input : step.inputs) input.is_ordered = true;
@@ -62,9 +63,9 @@ void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams
   step.spills_itself = node.mode == ExecutionMode::kNative && HasOperation<IntervalJoinNode>(*node.logical);
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
-                          row_input_count, streams, timer_input_indexes](const OperatorContext& context) {
+                          row_input_count, streams, timer_input_indexes, numbering](const OperatorContext& context) {
     return CreateSerialOperator(is_native ? CreateSerialJoin(*logical, keeps_timer_order, context.pages)
-                                          : CreateSerialSubtree(logical, has_native_stages, context.pages),
+                                          : CreateSerialSubtree(logical, has_native_stages, context.pages, numbering),
                                 row_input_count, CountPartitions(streams, context), timer_input_indexes);
   };
 }
@@ -235,6 +236,18 @@ std::string FormatTreeShape(const LogicalNode& root) {
   return text + ')';
 }
 
+// A subtree whose state was saved before it had check nodes keeps that state's name and node indexes.
+NodeNumbering ChooseNodeNumbering(const ReplacedNode& node, const StateNames& state_names) {
+  if (node.mode != ExecutionMode::kReferenceSubtree || node.unchecked_subtree_signature.empty())
+    return NodeNumbering::kAllNodes;
+  const auto is_saved = [&](const std::string& signature) {
+    return state_names.contains(FindOrCreateStateName({}, GetOperatorLayout(node), signature).key);
+  };
+  return !is_saved(node.subtree_signature) && is_saved(node.unchecked_subtree_signature)
+             ? NodeNumbering::kWithoutCheckNodes
+             : NodeNumbering::kAllNodes;
+}
+
 }  // namespace
 
 std::string GetOperatorIdentity(const ReplacedNode& node) {
@@ -249,7 +262,10 @@ bool IsSerialOperator(const ReplacedNode& node) {
 std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorStreams& streams,
                                        std::vector<int> query_indexes, const StateNames& state_names,
                                        StreamBuilder& builder, std::vector<PhysicalNode>& nodes) {
-  const std::string identity = GetOperatorIdentity(node);
+  const NodeNumbering numbering = ChooseNodeNumbering(node, state_names);
+  const std::string identity = numbering == NodeNumbering::kAllNodes
+                                   ? GetOperatorIdentity(node)
+                                   : GetOperatorLayout(node) + node.unchecked_subtree_signature;
   StateName name = FindOrCreateStateName(state_names, "", identity);
   name.layout = GetOperatorLayout(node);
   if (node.mode == ExecutionMode::kReferenceSubtree) name.layout += FormatTreeShape(*node.logical);
@@ -268,7 +284,7 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
   }
   if (node.needs_exact_watermarks) AddWatermarkStamper(streams, step, nodes);
   if (node.output.origin == RowOrigin::kSerial) {
-    PlanSerialOperator(node, streams, step);
+    PlanSerialOperator(node, streams, numbering, step);
   } else {
     PlanShardedOperator(node, step, builder);
   }

@@ -4,6 +4,7 @@
 
 #include "physical/node_properties.h"
 #include "physical/serial_stage.h"
+#include "plan/check_nodes.h"
 
 namespace lockstep {
 namespace {
@@ -13,8 +14,9 @@ constexpr size_t kMaxPendingStepCount = 2048;
 
 class SerialSubtree final : public SerialComputation {
  public:
-  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages)
-      : step_cost_(has_native_stages && HasOnlyNativeStages(*root) ? 0 : 1) {
+  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages,
+                NodeNumbering numbering)
+      : numbering_(numbering), step_cost_(has_native_stages && HasOnlyNativeStages(*root) ? 0 : 1) {
     AddNode(root, has_native_stages, pages);
     for (Node& node : nodes_) {
       if (!IsStateful(*node.logical)) continue;
@@ -54,29 +56,31 @@ class SerialSubtree final : public SerialComputation {
   MarkerBound FindMarkerBound() override { return FindNodeMarkerBound(nodes_.back()); }
 
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
-    for (size_t index = 0; index < nodes_.size(); ++index) {
+    for (size_t index = 0; index < saved_indexes_.size(); ++index) {
+      const Node& node = nodes_[saved_indexes_[index]];
       std::string header = header_prefix;
       ByteWriter(header).WriteVarint(index);
-      if (nodes_[index].stage) {
-        nodes_[index].stage->Snapshot(header, block_ids, writer);
+      if (node.stage) {
+        node.stage->Snapshot(header, block_ids, writer);
       } else {
-        ByteWriter(header).Write(GetWatermark(nodes_[index]));
+        ByteWriter(header).Write(GetWatermark(node));
         writer.Add(block_ids.GenerateId(), {header});
       }
     }
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      if (GetFloor(nodes_[index]) == kMinWatermark) continue;
+    for (size_t index = 0; index < saved_indexes_.size(); ++index) {
+      const Node& node = nodes_[saved_indexes_[index]];
+      if (GetFloor(node) == kMinWatermark) continue;
       std::string header = header_prefix;
-      ByteWriter(header).WriteVarint(nodes_.size() + index);
-      ByteWriter(header).Write(GetFloor(nodes_[index]));
+      ByteWriter(header).WriteVarint(saved_indexes_.size() + index);
+      ByteWriter(header).Write(GetFloor(node));
       writer.Add(block_ids.GenerateId(), {header});
     }
   }
 
   void Restore(ByteReader& header, const Batch& rows) override {
     const size_t index = header.ReadVarint();
-    const bool is_floor = index >= nodes_.size();
-    const Node& node = nodes_.at(is_floor ? index - nodes_.size() : index);
+    const bool is_floor = index >= saved_indexes_.size();
+    const Node& node = nodes_[saved_indexes_.at(is_floor ? index - saved_indexes_.size() : index)];
     if (node.stage && !is_floor) return node.stage->Restore(header, rows);
     scans_[node.scan_index].trace.initial_watermark = header.Read<int64_t>();
   }
@@ -110,11 +114,14 @@ class SerialSubtree final : public SerialComputation {
     Node node{.logical = logical, .scan_index = scans_.size()};
     for (const LogicalNodePtr& input : logical->inputs)
       node.input_indexes.push_back(AddNode(input, has_native_stages, pages));
+    const bool is_saved = numbering_ == NodeNumbering::kAllNodes || !IsCheckNode(*logical);
     if (const auto* scan = std::get_if<ScanNode>(&logical->operation)) {
       scans_.push_back({scan->table->table_index});
     } else {
-      node.stage = CreateSerialStage(logical, has_native_stages, pages);
+      // The reference stage of a Calc saves its watermark, whereas the native one has no state.
+      node.stage = CreateSerialStage(logical, has_native_stages || !is_saved, pages);
     }
+    if (is_saved) saved_indexes_.push_back(nodes_.size());
     nodes_.push_back(std::move(node));
     return nodes_.size() - 1;
   }
@@ -219,17 +226,20 @@ class SerialSubtree final : public SerialComputation {
     }
   }
 
-  const size_t step_cost_;   // A step of a reference operator takes about as long as emitting a row.
-  std::vector<Node> nodes_;  // Inputs precede their consumers.
-  std::vector<Scan> scans_;  // By the index of the WatermarkNode.
+  const NodeNumbering numbering_;
+  const size_t step_cost_;             // A step of a reference operator takes about as long as emitting a row.
+  std::vector<Node> nodes_;            // Inputs precede their consumers.
+  std::vector<Scan> scans_;            // By the index of the WatermarkNode.
+  std::vector<size_t> saved_indexes_;  // Into `nodes_`, by the index in the saved state.
   int64_t step_count_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<SerialComputation> CreateSerialSubtree(const LogicalNodePtr& root, bool has_native_stages,
-                                                       const std::shared_ptr<PageAllocator>& pages) {
-  return std::make_unique<SerialSubtree>(root, has_native_stages, pages);
+                                                       const std::shared_ptr<PageAllocator>& pages,
+                                                       NodeNumbering numbering) {
+  return std::make_unique<SerialSubtree>(root, has_native_stages, pages, numbering);
 }
 
 bool HasOnlyNativeStages(const LogicalNode& root) {

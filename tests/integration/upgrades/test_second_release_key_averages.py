@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import format_options
-from known_bugs import mark_known_bug
 from lockstep_command import read_committed_rows, run_lockstep
 from recorded_map_casts import get_archive_path
 from recorded_savepoints import START_MS, get_file_sink, run_until_event
@@ -45,11 +44,13 @@ def write_job(directory, job_name):
         INSERT INTO results SELECT statistic FROM joined l JOIN versions FOR SYSTEM_TIME AS OF l.t r ON l.id = r.id""")
 
 
-@pytest.mark.parametrize("job_name", ["maximum-of-key", pytest.param("average-of-key", marks=mark_known_bug(381))])
+@pytest.mark.parametrize("job_name", FUNCTIONS_BY_JOB)
 def test_an_unchanged_reference_subtree_resumes(job_name, tmp_path):
     subprocess.run(["tar", "--extract", "--file", get_archive_path(job_name)], cwd=tmp_path, check=True)
     write_job(tmp_path, job_name)
-    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1)
+    run_until_event(tmp_path, 10 * STOP_EVENT_COUNT)
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, "--nodes", 2)
+    run_lockstep(tmp_path, "verify", "job.sql")
     assert sorted(map(int, read_committed_rows(tmp_path / "output")["results"])) == list(range(EVENT_COUNT))
 
 
