@@ -21,8 +21,11 @@ although its keys differ, counts as changed, and the log says why. Its keys were
 
 `test_query_does_not_adopt_the_state_of_another_key` in `tests/integration/upgrades/test_first_release_identity.py` fails without the fix.
 
-## Still open
+## The changed option
 
 The changed option cannot be detected. `lockstep run` of 0.1.0 stored neither SQL nor options, so two jobs that differ in a delimiter and have
-not emitted a row leave equivalent stores and sinks. Any rule that refuses the SQL with `|` for one also refuses the other, unchanged job. The resume
-warns. `test_changed_result_option_is_refused` is expected to fail.
+not emitted a row leave equivalent stores and sinks. Any rule that refuses the SQL with `|` for one also refuses the other, unchanged job.
+So both are refused until the user confirms the options with `lockstep.upgrade.options-unchanged`. The next checkpoint stores them, and the setting then has no effect.
+
+`--allow-changes` was rejected as the confirmation, since it also consents to discarding state. A setting reaches `run`, `submit` and the HTTP API alike, whereas a flag needs a field in each.
+`test_unsaved_options_are_confirmed_once` replaces the marked test.

@@ -1,5 +1,6 @@
 #include "checkpoint/identity_migration.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 #include "plan/fingerprint.h"
 #include "plan/option_class.h"
 #include "plan/original_pattern.h"
+#include "plan/upgrade_settings.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -147,8 +149,6 @@ Identity ReconstructSavedIdentity(PhysicalPlan plan, const proto::Manifest& mani
   if (const std::optional<LogicalPlan> saved = CompileSavedSql(manifest.spec())) {
     CopySavedOptions(*saved, plan.logical_plan);
   } else {
-    spdlog::warn("checkpoint {} of release 0.1.0 has no table options, so a changed format option is not detected",
-                 manifest.checkpoint_id());
     InferSavedOptions(manifest, plan);
   }
   return ComputePlanIdentity(plan);
@@ -251,6 +251,17 @@ bool MigratePatterns(const PhysicalPlan& plan, proto::Manifest& manifest) {
 }
 
 }  // namespace
+
+void CheckUnsavedOptionsAreConfirmed(const LogicalPlan& plan, const proto::Manifest& manifest) {
+  if (manifest.identity().fingerprint_version() >= kFingerprintVersion || CompileSavedSql(manifest.spec())) return;
+  const auto setting = plan.settings.find(kOptionsUnchangedKey);
+  if (setting != plan.settings.end() && absl::EqualsIgnoreCase(setting->second.value, "true")) return;
+  throw PlanError(
+      "checkpoint {} of release 0.1.0 has no table options, so a changed one, such as a CSV delimiter, cannot be "
+      "detected. Check that the job's settings and its tables' columns and options are those with which it last ran, "
+      "and confirm that once with SET '{}' = 'true'",
+      manifest.checkpoint_id(), kOptionsUnchangedKey);
+}
 
 bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
   const bool has_migrated_fingerprints = MigrateFingerprints(plan, manifest);

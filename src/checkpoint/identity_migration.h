@@ -5,6 +5,10 @@
 
 namespace lockstep {
 
+// Precedes MigrateIdentity at an admission. Throws PlanError if that would adopt the options of `plan` as the saved
+// ones, unless the user has confirmed them with kOptionsUnchangedKey.
+void CheckUnsavedOptionsAreConfirmed(const LogicalPlan& plan, const proto::Manifest& manifest);
+
 // Brings a manifest of an earlier release to the current version, and returns whether it was one. Its state stays in
 // place: the spec gains the names under which the checkpoint has it, so the job must be planned again.
 //

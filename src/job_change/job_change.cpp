@@ -270,6 +270,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
     CopyJobFields(manifest.before_change(), manifest);
     manifest.clear_before_change();
   }
+  if (!manifest.is_final() || !is_drained) CheckUnsavedOptionsAreConfirmed(plan.logical_plan, manifest);
   // A changed query of an earlier fingerprint version is recognized only by the identity before its migration.
   proto::Manifest before_change;
   CopyJobFields(manifest, before_change);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "plan/upgrade_settings.h"
+
 namespace lockstep {
 namespace {
 
@@ -66,7 +68,7 @@ const std::vector<Rule> kSettingRules = {
      {"lockstep.window-end.after", "lockstep.window-end.until", "table.exec.sink.not-null-enforcer",
       "table.local-time-zone"}},
     // It changes only rows that would fail the job.
-    {kHarmless, {"lockstep.skip.failing-results"}},
+    {kHarmless, {"lockstep.skip.failing-results", kOptionsUnchangedKey}},
     // Values of these that would change a result are refused, or their decisions are recorded.
     {kHarmless,
      {"table.exec.emit.early-fire.enabled", "table.exec.emit.late-fire.enabled", "table.exec.legacy-cast-behaviour",

@@ -11,6 +11,7 @@
 #include "plan/node_kinds.h"
 #include "plan/option_class.h"
 #include "plan/option_reader.h"
+#include "plan/upgrade_settings.h"
 #include "sql/relation/expression_rewrite.h"
 #include "types/calendar.h"
 #include "types/failing_results.h"
@@ -36,6 +37,7 @@ const std::map<std::string, std::vector<std::string>>& GetRestrictedSettings() {
       {"table.exec.emit.late-fire.enabled", {"false"}},
       {"table.exec.legacy-cast-behaviour", {"disabled"}},
       {kSkipFailingResultsKey, {"false", "true"}},
+      {kOptionsUnchangedKey, {"false", "true"}},
       {kSkippedHourKey, {"false", "true"}},
       {kNotNullKey, {"error", "drop"}},
       {"table.exec.sink.type-length-enforcer", {"ignore"}},

@@ -9,7 +9,7 @@ from event_jobs import ObservedJob
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
-from recorded_savepoints import SAVEPOINT_DIRECTORY, write_input
+from recorded_savepoints import SAVEPOINT_DIRECTORY, confirm_options, write_input
 from server_process import wait_until
 from spilled_edit_jobs import EDITS, KEY_COUNT, MEMORY_LIMIT, SPILL_REFUSAL, WINDOWS, SharedJob
 from tumble_jobs import START_MS
@@ -80,6 +80,7 @@ def test_a_spilled_savepoint_of_a_release_is_reordered_only_after_a_stop(archive
         archive.extractall(tmp_path)
     (tmp_path / ".lockstep").rename(tmp_path / "old-store")
     write_input(tmp_path)
+    confirm_options(tmp_path)
     run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
     sql = (tmp_path / "job.sql").read_text()
     inserts = re.findall(r"INSERT INTO [^;]*;", sql)

@@ -27,6 +27,7 @@ from lockstep_command import PROJECT_ROOT, run_lockstep
 SAVEPOINT_DIRECTORY = PROJECT_ROOT / "tests" / "savepoints"
 BROKER_SETTINGS = {"log.index.size.max.bytes": 4096}
 SERVERS_VARIABLE = "RECORDED_BOOTSTRAP_SERVERS"
+OPTIONS_CONFIRMATION = "SET 'lockstep.upgrade.options-unchanged' = 'true';"
 START_MS = 1735689600000
 PARTITION_COUNT = 3
 EVENT_COUNT = 30000
@@ -175,6 +176,11 @@ def format_job(query_names, source=FILE_SOURCE, get_sink=get_file_sink, queries=
     ]
     inserts = [f"INSERT INTO {name} {queries[name]};" for name in query_names]
     return "\n".join(["SET 'table.local-time-zone' = 'UTC';", *lines, "BEGIN STATEMENT SET;", *inserts, "END;\n"])
+
+
+def confirm_options(directory):
+    """Release 0.1.0 stored no options for `lockstep run`."""
+    (directory / "job.sql").write_text(OPTIONS_CONFIRMATION + (directory / "job.sql").read_text())
 
 
 def run_until_event(directory, event_count, *options):

@@ -14,9 +14,15 @@ from pathlib import Path
 import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import format_options
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
-from recorded_savepoints import SAVEPOINT_DIRECTORY, START_MS, get_file_sink, run_until_event
+from recorded_savepoints import (
+    OPTIONS_CONFIRMATION,
+    SAVEPOINT_DIRECTORY,
+    START_MS,
+    confirm_options,
+    get_file_sink,
+    run_until_event,
+)
 
 EVENT_COUNT = 150_000
 STOP_EVENT_COUNT = 300
@@ -37,7 +43,7 @@ QUERIES_BY_JOB = {
 }
 
 
-def write_job(directory, job_name, sink_options=None):
+def write_job(directory, job_name):
     events = (
         {"user.id": "flat", "user": {"id": f"nested-{index % 2}"}, "price": index % 3, "ms": START_MS + index}
         for index in range(EVENT_COUNT)
@@ -47,7 +53,7 @@ def write_job(directory, job_name, sink_options=None):
         os.utime(path, (START_MS // 1000, START_MS // 1000))
     statements = [f"CREATE TABLE events ({COLUMNS}) WITH ({format_options(FILE_SOURCE)})"]
     for name, (view, key, aggregates) in QUERIES_BY_JOB[job_name].items():
-        options = format_options(get_file_sink(name) | (sink_options or {}))
+        options = format_options(get_file_sink(name))
         statements += [
             f"CREATE TABLE {name} (k STRING, row_count BIGINT, total DOUBLE) WITH ({options})",
             f"CREATE VIEW {name}_input AS {view}",
@@ -61,9 +67,10 @@ def get_archive_path(job_name):
     return SAVEPOINT_DIRECTORY / f"identity-0.1.0-{job_name}.tar.xz"
 
 
-def restore_job(directory, job_name, sink_options=None):
+def restore_job(directory, job_name):
     subprocess.run(["tar", "--extract", "--file", get_archive_path(job_name)], cwd=directory, check=True)
-    write_job(directory, job_name, sink_options)
+    write_job(directory, job_name)
+    confirm_options(directory)
 
 
 @pytest.mark.parametrize("job_name", ["plain", "zero-filter", "uncertain-zero"])
@@ -92,10 +99,27 @@ def test_query_does_not_adopt_the_state_of_another_key(tmp_path):
     assert (int(rows["flat"][0].split(b",")[1]), rows.get("nested", [])) == (EVENT_COUNT, [])
 
 
-@mark_known_bug(38)
-def test_changed_result_option_is_refused(tmp_path):
-    restore_job(tmp_path, "plain", {"csv.field-delimiter": "|"})
-    run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS)
+def test_unsaved_options_are_confirmed_once(tmp_path):
+    restore_job(tmp_path, "plain")
+    job_path = tmp_path / "job.sql"
+    sql = job_path.read_text().removeprefix(OPTIONS_CONFIRMATION)
+    edited_sql = sql.replace("'csv'", "'csv', 'csv.field-delimiter' = '|'")
+    job_path.write_text(edited_sql)
+    for flags in [[], ["--allow-changes"], ["--dry-run"]]:
+        refusal = run_lockstep(tmp_path, "run", "job.sql", *flags, expected_status=REFUSED_STATUS).stderr
+        assert OPTIONS_CONFIRMATION.rstrip(";") in refusal
+    job_path.write_text(sql)
+    confirm_options(tmp_path)
+    run_until_event(tmp_path, 10 * STOP_EVENT_COUNT)
+
+    job_path.write_text(edited_sql)
+    confirm_options(tmp_path)
+    refusal = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
+    assert "'csv.field-delimiter' of table 'totals' has changed" in refusal
+    job_path.write_text(sql)
+    run_lockstep(tmp_path, "run", "job.sql")
+    [row] = read_committed_rows(tmp_path / "output")["totals"]
+    assert int(row.split(b",")[1]) == EVENT_COUNT
 
 
 def record_archive(job_name, directory):

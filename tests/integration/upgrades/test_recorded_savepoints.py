@@ -15,6 +15,7 @@ from recorded_savepoints import (
     SAVEPOINT_DIRECTORY,
     SERVERS_VARIABLE,
     STOP_EVENT_COUNT,
+    confirm_options,
     format_job,
     format_two_table_job,
     get_file_sink,
@@ -44,6 +45,8 @@ RESTORE_OPTIONS = {
 def extract_archive(name, directory):
     with tarfile.open(SAVEPOINT_DIRECTORY / name) as archive:
         archive.extractall(directory)
+    if name.startswith("version-1") and name != SUBMITTED_ARCHIVE:
+        confirm_options(directory)
 
 
 @pytest.mark.parametrize("origin", RESTORE_OPTIONS)
@@ -118,6 +121,7 @@ def test_shared_state_and_deduplications_continue_in_append_order(origin, tmp_pa
     write_input(tmp_path)
     options = {"scan.order": "append", "scan.order.timestamp-column": "ms"}
     (tmp_path / "job.sql").write_text(format_two_table_job(options))
+    confirm_options(tmp_path)
     run_lockstep(tmp_path, "run", "job.sql", *RESTORE_OPTIONS[origin])
     report = verify_job(tmp_path, *(["--store", "new-store"] if origin == "savepoint" else []))
     assert report.count(" equal ") == 4

@@ -19,6 +19,7 @@ from recorded_savepoints import (
     QUERIES,
     SAVEPOINT_DIRECTORY,
     STOP_EVENT_COUNT,
+    confirm_options,
     format_aggregate,
     format_job,
     run_until_event,
@@ -112,6 +113,7 @@ def test_a_cluster_admits_the_queries_only_with_their_savepoint(tmp_path):
 @pytest.mark.parametrize("release", ["version-1", "release-0.2.0"])
 def test_queries_of_earlier_releases_count_as_stored(release, tmp_path):
     extract_store(tmp_path, SAVEPOINT_DIRECTORY / f"{release}-native.tar.xz")
+    confirm_options(tmp_path)
     (tmp_path / "job.sql").write_text(MINI_BATCH + (tmp_path / "job.sql").read_text())
     assert WARNING in run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stderr
 

@@ -22,7 +22,7 @@ from fault_proxies import run_s3_proxy
 from kafka_jobs import FILE_SINK, format_options, read_file_ids
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from minio_server import MinioServer
-from recorded_savepoints import START_MS, TUMBLE, run_until_event
+from recorded_savepoints import START_MS, TUMBLE, confirm_options, run_until_event
 from recorded_upgrades import (
     SESSION_NAMES,
     SINK_PREFIX,
@@ -84,6 +84,8 @@ def write_grouping_job(directory, job_name):
 def test_the_upgrade_splits_no_group(release, job_name, tmp_path):
     extract_archive(tmp_path, release, job_name)
     write_grouping_job(tmp_path, job_name)
+    if release == "0.1.0":
+        confirm_options(tmp_path)
     if run_unless_refused(tmp_path) or job_name == "two-files":
         assert read_file_ids(tmp_path) == [EVENT_COUNT]
 
