@@ -296,25 +296,12 @@ void CheckFixedOptions(const PhysicalPlan& plan, const proto::Manifest& manifest
   }
 }
 
-void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  const std::optional<std::string> difference = FindDifference(manifest.identity(), ComputePlanIdentity(plan));
-  if (difference) {
-    const bool has_redefined_state = std::ranges::any_of(plan.logical_plan.queries, [&](const Query& query) {
-      return HasRedefinedState(*query.unfiltered_root) &&
-             std::ranges::count(manifest.identity().queries(), ComputeStateFingerprint(*query.unfiltered_root),
-                                &proto::PlanIdentity::Query::state_fingerprint) == 0;
-    });
+void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest, std::string_view explanation) {
+  if (const auto difference = FindDifference(manifest.identity(), ComputePlanIdentity(plan))) {
     throw PlanError(
         "the store holds checkpoint {} of another job: {}. Resume with the original SQL, change the job with "
         "--allow-changes, or start anew with another store or job name and empty sinks{}",
-        manifest.checkpoint_id(), *difference,
-        has_redefined_state
-            ? ". If only the release has changed, the state depends on cast maps or nested timestamps, which now have "
-              "other values. To lose no window, remove that query after a clean stop, and run it in a new job with a "
-              "new sink and consumer group. Set 'lockstep.window-end.after' to the end of its last committed window, "
-              "and a 'scan.startup.mode' that reads all later windows in full; 'group-offsets' does not "
-              "(docs/migration.md)"
-            : "");
+        manifest.checkpoint_id(), *difference, explanation);
   }
 }
 

@@ -40,7 +40,9 @@ std::optional<std::string> FindDifference(const proto::PlanIdentity& saved, cons
 void CheckFixedOptions(const PhysicalPlan& plan, const proto::Manifest& manifest);
 
 // Throws PlanError, naming the difference, unless `plan` has the manifest's queries, tables and settings.
-void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest);
+// The message ends with `explanation`.
+void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                             std::string_view explanation = "");
 
 // Throws PlanError unless the manifest's checkpoint has all the state of the query with `query_index`.
 void CheckStateIsSaved(const PhysicalPlan& plan, int query_index, const proto::Manifest& manifest);

@@ -1,6 +1,9 @@
 #include "job_change/job_change.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "checkpoint/identity_migration.h"
@@ -11,6 +14,7 @@
 #include "job_change/refused_queries.h"
 #include "job_change/sink_change.h"
 #include "job_change/source_starts.h"
+#include "job_change/state_change_causes.h"
 #include "plan/result_bounds.h"
 #include "types/order_key.h"
 
@@ -281,7 +285,9 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   const std::set<std::string> abandoned_sinks = ListAbandonedSinks(manifest.identity(), identity);
   // A job that has read all its input may only leave a sink that prevents it from finishing.
   const bool is_immutable = manifest.is_final() && (is_drained || abandoned_sinks.empty());
-  if (!spec.allows_changes() || is_immutable) CheckJobMatchesManifest(plan, manifest);
+  std::map<std::string, std::string> causes = ListStateChangeCauses(plan.logical_plan, manifest);
+  const std::string explanation = fmt::format("{}", fmt::join(causes | std::views::values, ""));
+  if (!spec.allows_changes() || is_immutable) CheckJobMatchesManifest(plan, manifest, explanation);
   ResolveNewSinkLocations(plan, identity, manifest);
   // The record loses the flag with the next attempt, even if that saves no checkpoint.
   if (is_drained) manifest.set_is_drained(true);
@@ -297,8 +303,14 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   }
   if (is_drained) std::ranges::for_each(*manifest.mutable_pending(), &proto::PendingCheckpoint::clear_parts);
   const bool is_changed = FindDifference(manifest.identity(), identity).has_value();
-  ChangeReport report = JobChange(plan, manifest).Apply(std::move(new_spec), has_failed, read_audit);
+  ChangeReport report;
+  try {
+    report = JobChange(plan, manifest).Apply(std::move(new_spec), has_failed, read_audit);
+  } catch (const PlanError& error) {
+    throw PlanError(error.location(), "{}{}", error.what(), explanation);
+  }
   for (QueryChange& change : report) {
+    if (change.effect == "replaced") change.description += causes[change.sink_name];
     if (manifest.is_final()) CheckChangeOfFinalJob(change, abandoned_sinks);
     if (skipped_sink_names.contains(change.sink_name))
       change.description += "; the unpublished output of its earlier destination is discarded";
