@@ -29,3 +29,6 @@ The refusal names the way that keeps them: a new job computes them from the inpu
 
 **Considered for the rest, not built.** Reordering the saved keys moves groups to other key groups, and can make two keys equal. Their sessions or order-sensitive aggregates
 cannot be merged without the rows. Keeping the earlier cast for an upgraded query would keep bug 235 in all its later windows.
+
+**A stated limit.** With `--allow-changes` or `--dry-run`, the report said only that the query is replaced. It now has the cause and the way forward too. The marked case is gone, and
+`test_saved_keys_of_a_cast_map_are_refused_and_a_new_job_computes_their_windows` checks the whole window in the new job.

@@ -9,8 +9,6 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-import pytest
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_map_casts import EVENT_COUNT, KEYS_BY_JOB, get_archive_path, write_job
 from recorded_savepoints import run_until_event
@@ -28,19 +26,26 @@ def test_equal_cast_maps_form_one_group(tmp_path):
     check_job(tmp_path, "cast-map-key")
 
 
-@pytest.mark.parametrize("job_name", ["map-key", pytest.param("cast-map-key", marks=mark_known_bug(269))])
-def test_equal_maps_form_one_group_across_the_upgrade(job_name, tmp_path):
-    subprocess.run(["tar", "--extract", "--file", get_archive_path(job_name)], cwd=tmp_path, check=True)
-    check_job(tmp_path, job_name)
+def test_equal_maps_form_one_group_across_the_upgrade(tmp_path):
+    subprocess.run(["tar", "--extract", "--file", get_archive_path("map-key")], cwd=tmp_path, check=True)
+    check_job(tmp_path, "map-key")
 
 
-def test_saved_keys_of_a_cast_map_are_not_resumed(tmp_path):
+def test_saved_keys_of_a_cast_map_are_refused_and_a_new_job_computes_their_windows(tmp_path):
     subprocess.run(["tar", "--extract", "--file", get_archive_path("cast-map-key")], cwd=tmp_path, check=True)
     write_job(tmp_path, "cast-map-key")
     message = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
     assert "has changed" in message
     assert all(step in message for step in ["last committed window", "lockstep.window-end.after", "scan.startup.mode"])
+    assert "docs/upgrading.md" in message
     assert not read_committed_rows(tmp_path / "output")
+    report = run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stdout
+    assert "'totals' is replaced" in report and "lockstep.window-end.after" in report
+
+    sql = (tmp_path / "job.sql").read_text().replace("output/totals", "output/moved")
+    (tmp_path / "moved.sql").write_text("SET 'lockstep.window-end.after' = '2025-01-01 00:00:00';" + sql)
+    run_lockstep(tmp_path, "run", "moved.sql", "--store", "new-store")
+    assert list(map(int, read_committed_rows(tmp_path / "output")["moved"])) == [EVENT_COUNT]
 
 
 def record_archive(job_name, directory):
