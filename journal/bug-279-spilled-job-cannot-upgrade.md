@@ -24,3 +24,6 @@ A marked test in `test_remaining_edit_limits.py` shows the refusal for a member 
 **Considered for the rest, not built.** The log's columns follow the members' order, and members share equal expressions. A replaced member's expressions are not in the
 checkpoint, so equal column types prove nothing: `(a, b)` and `(b, a)` would silently swap a kept member's arguments. Only members before the first replaced one, without filters,
 have known columns. Converting the log for that case alone would leave the refusal for all others, and would risk wrong sums where there is now a remedy that keeps the state.
+
+**A stated limit.** The refusal now also names a new job for all queries of the operator, which needs no earlier binary. A test of that replaces the marked one. The other remedy had no
+test: the store `reloaded-session-cast` was recorded with release 0.2.0 by following it.

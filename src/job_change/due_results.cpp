@@ -70,7 +70,8 @@ void CheckInputIsUnchanged(const PhysicalPlan& plan, const proto::Manifest& mani
       "input rows that an operator of several queries has not processed; resume the job unchanged and stop it first. A "
       "failed job processes them before it can fail on a result again. If it fails on them, remove or replace all "
       "queries of that operator. If an upgrade changes the query, first resume and stop the job with the earlier "
-      "release and a --memory-limit that holds its state",
+      "release and a --memory-limit that holds its state, or move all queries of that operator to a new job "
+      "(docs/upgrading.md)",
       manifest.checkpoint_id());
 }
 

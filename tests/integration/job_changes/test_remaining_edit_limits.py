@@ -7,10 +7,11 @@ import re
 import pytest
 from adoption_jobs import preview_edit, set_time_zone
 from known_bugs import mark_known_bug
-from lockstep_command import REFUSED_STATUS, run_lockstep
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from minio_server import MinioServer
 from recorded_savepoints import SESSION
 from recorded_upgrades import (
+    SESSION_NAMES,
     SINK_PREFIX,
     download_object,
     extract_archive,
@@ -162,8 +163,17 @@ def test_verify_reads_untagged_files_of_nested_sinks_on_several_servers(
             upload_object(server, key, content)
 
 
-@mark_known_bug(279)
-def test_the_upgrade_can_replace_a_query_of_a_spilled_operator(tmp_path):
+def test_the_queries_of_a_spilled_operator_move_to_a_new_job_if_the_upgrade_changes_one(tmp_path):
     extract_archive(tmp_path, "0.2.0", "spilled-session-cast")
     write_time_cast_job(tmp_path, SESSION)
-    assert "'last_time' is replaced" in preview_edit(tmp_path, (tmp_path / "job.sql").read_text())
+    sql = (tmp_path / "job.sql").read_text()
+    refusal = preview_edit(tmp_path, sql, expected_status=REFUSED_STATUS)
+    assert all(text in refusal for text in [SPILL_REFUSAL, "--memory-limit", "docs/upgrading.md"])
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+
+    tables = sql.partition("BEGIN STATEMENT SET")[0]
+    other_query = "CREATE TABLE copies WITH ('connector' = 'blackhole') AS SELECT id FROM events;"
+    assert preview_edit(tmp_path, tables + other_query).count("is removed") == len(SESSION_NAMES) + 1
+    (tmp_path / "moved.sql").write_text(sql.replace("output/", "moved/"))
+    run_lockstep(tmp_path, "run", "moved.sql", "--store", "new-store")
+    assert read_committed_rows(tmp_path / "moved") == read_committed_rows(tmp_path / "expected")

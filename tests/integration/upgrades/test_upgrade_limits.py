@@ -15,7 +15,7 @@ from urllib.parse import quote
 
 import pytest
 import recorded_savepoints
-from background_process import BackgroundProcess
+from background_process import BackgroundProcess, RunningJob
 from delayed_requests import delete_object
 from event_jobs import FILE_SOURCE
 from fault_proxies import run_s3_proxy
@@ -90,10 +90,10 @@ def test_the_upgrade_splits_no_group(release, job_name, tmp_path):
         assert read_file_ids(tmp_path) == [EVENT_COUNT]
 
 
-@pytest.mark.parametrize("job_name", ["resident-time-cast", "spilled-time-cast"])
+@pytest.mark.parametrize("job_name", ["resident-time-cast", "spilled-time-cast", "reloaded-session-cast"])
 def test_a_query_that_the_upgrade_replaces_does_not_block_the_others(job_name, tmp_path):
     extract_archive(tmp_path, "0.2.0", job_name)
-    write_time_cast_job(tmp_path)
+    write_time_cast_job(tmp_path, recorded_savepoints.SESSION if "session" in job_name else TUMBLE)
     run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--parallelism", 2)
     run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected", "--parallelism", 2)
     rows, expected_rows = read_committed_rows(tmp_path / "output"), read_committed_rows(tmp_path / "expected")
@@ -163,6 +163,13 @@ def record_archive(release, job_name, directory):
     elif job_name in MEMORY_LIMITS_BY_JOB:
         write_time_cast_job(directory, recorded_savepoints.SESSION if "session" in job_name else TUMBLE)
         run_until_event(directory, 1000, "--memory-limit", MEMORY_LIMITS_BY_JOB[job_name])
+    elif job_name == "reloaded-session-cast":
+        extract_archive(directory, release, "spilled-session-cast")
+        write_time_cast_job(directory, recorded_savepoints.SESSION)
+        options = ["--memory-limit", "1GiB", "--batch-size", 1, "--checkpoint-interval", "10ms"]
+        with RunningJob(directory, *options) as job:
+            job.wait_for_checkpoints(1)
+            assert "Stopped" in job.stop()
     else:
         record_nested_sinks(directory)
     with tarfile.open(get_archive_path(release, job_name), "x:xz") as archive:
@@ -173,7 +180,14 @@ def record_archive(release, job_name, directory):
 
 JOB_NAMES_BY_RELEASE = {
     "0.1.0": ["two-files", "cast-map-key", "map-timestamp"],
-    "0.2.0": ["two-files", "map-timestamp", "united-map-keys", *MEMORY_LIMITS_BY_JOB, "nested-sinks"],
+    "0.2.0": [
+        "two-files",
+        "map-timestamp",
+        "united-map-keys",
+        *MEMORY_LIMITS_BY_JOB,
+        "reloaded-session-cast",
+        "nested-sinks",
+    ],
 }
 
 if __name__ == "__main__":
