@@ -107,7 +107,9 @@ def test_windows_equal_the_reference_through_kills(kafka, driver, tmp_path):
     rows = sorted(message.value.encode() for message in driver.consume(output_topic))
     assert rows == read_committed_rows(tmp_path / "expected")["results"]
     markers = {message.key: json.loads(message.value) for message in driver.consume(f"_lockstep.{output_topic}")}
-    assert markers[f"complete/{output_topic}/results"]["watermark"] == 2**63 - 1
+    marker = markers[f"complete/{output_topic}/results"]
+    assert marker["watermark"] == 2**63 - 1
+    assert marker["end_offsets"] == driver.list_end_offsets(output_topic, "read_committed")
 
 
 @pytest.mark.parametrize("is_commit_applied", [False, True])

@@ -20,8 +20,10 @@ void CompletenessWriter::RaiseWatermark(const CompletenessMarker& marker) {
     published_ = commit_log_.ReadOwnCompleteness(publisher);
     producer_ = producer;
   }
-  const std::optional<nlohmann::json> object = EncodeNextMarker(marker, published_);
+  std::optional<nlohmann::json> object = EncodeNextMarker(marker, published_);
   if (!object) return;
+  // A consumer that listed them itself could get the lower ones of a deposed leader.
+  (*object)["end_offsets"] = commit_log_.ListEndOffsets();
   const ProducerIdentity producer = *std::exchange(producer_, std::nullopt);
   std::vector<OutgoingBatch> batches = {commit_log_.MakeCompletenessBatch(*object, producer)};
   coordinator_.AddPartitions(producer, {{batches.front().topic->name, {batches.front().partition}}});

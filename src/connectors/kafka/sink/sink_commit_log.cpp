@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/sink/marker_topic.h"
 #include "connectors/sink_errors.h"
 #include "types/order_key.h"
@@ -192,6 +193,16 @@ void SinkCommitLog::RefreshMarkerTopicSettings() {
 void SinkCommitLog::CheckOutputTopic() {
   const std::optional<TopicMetadata> topic = client_.FindTopic(options_->topic);
   if (!topic || topic->id != output_topic_.id) throw MakeMissingClaimError(DescribeDestination());
+  output_topic_ = *topic;
+}
+
+std::vector<int64_t> SinkCommitLog::ListEndOffsets() {
+  std::vector<int64_t> offsets;
+  RetryKafkaOperation([&](bool /*is_retry*/) {
+    CheckOutputTopic();
+    offsets = ListOffsets(client_, output_topic_, kLatestTimestamp);
+  });
+  return offsets;
 }
 
 void SinkCommitLog::CheckEarlierProgress(const PublisherOptions& publisher, int64_t marker_offset) {

@@ -107,6 +107,9 @@ class SinkCommitLog {
   // Throws JobError if the output topic was deleted or recreated since the constructor looked it up.
   void CheckOutputTopic();
 
+  // Returns the output topic's high watermarks from its current leaders. Throws as CheckOutputTopic does.
+  std::vector<int64_t> ListEndOffsets();
+
   // Keeps a permanent record of a row that 'sink.skip.rows' withholds.
   void RecordSkippedRow(uint64_t checkpoint_id, const StagedMessage& message);
   std::vector<SkippedOutputRow> ListSkippedRows();
