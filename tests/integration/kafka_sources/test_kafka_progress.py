@@ -176,6 +176,8 @@ SESSION_COUNTS = COUNTS.replace("TUMBLE(TABLE {}", "SESSION(TABLE {} PARTITION B
 def test_idle_table_does_not_stall_a_window_join_of_aggregates(is_idle, counts, kafka, driver, tmp_path):
     topic, other_topic = create_topic(driver), create_topic(driver)
     query = format_join_query(counts)
+    if counts == SESSION_COUNTS:
+        query += " AND CAST(a.window_start AS STRING) = CAST(b.window_start AS STRING)"
     other_options = get_table_options(kafka, other_topic) | {"scan.watermark.idle-timeout": "1 s"}
     write_two_table_job(tmp_path, get_table_options(kafka, topic), other_options, {"results": query})
     messages = [Message(format_event(seconds)) for seconds in (2, 12, 22, 32)]

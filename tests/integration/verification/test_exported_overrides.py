@@ -42,6 +42,6 @@ def test_a_backfill_starts_where_the_job_found_the_offsets_of_its_group(kafka, d
     produce_seconds(driver, topic, [1, 2, 3, 15, 25])
     driver.commit_offset(topic, topic, 0, 1)
     source = get_table_options(kafka, topic) | get_group_options(topic)
-    run_until_watermark(write_event_job(tmp_path, source), 25)
+    run_until_watermark(write_event_job(tmp_path, source), 25, "--trial")
     driver.commit_offset(topic, topic, 0, 5)
     check_backfills(tmp_path, source)
