@@ -45,3 +45,9 @@ and refusing both would refuse the preview for every running job that spills.
 
 The marked test of a hint in a view demanded that a changed source hint keep its sink. A changed hint declares another table, which would repeat
 that sink's windows, so the test now demands that refusal, and the right rows in a new sink.
+
+## The dry run after a kill
+
+The dry run of an active job now admits the edit as after a kill, and only if that is refused as after a clean stop. It then prints both results, and exits with 0. Probing the leader's
+address was rejected: an unreachable leader may be alive, and a live one may be killed before the edit. Both admissions share one function, so the dry run also gained the check of a
+new sink's unbounded input, which it had omitted. The marked test demanded exit status 2. Its replacement demands the condition and the reason, and their absence after a clean stop.

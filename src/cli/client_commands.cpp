@@ -92,7 +92,7 @@ Json WaitForStart(const ApiClientOptions& options, const std::string& job_path, 
 }
 
 // A cluster of another release would plan the job by its own rules. Returns std::nullopt for one of this release.
-std::optional<ChangeReport> PreviewUpgrade(const ApiClientOptions& options, const proto::JobSpec& spec,
+std::optional<DryRunReport> PreviewUpgrade(const ApiClientOptions& options, const proto::JobSpec& spec,
                                            const std::string& job_path) {
   const std::string version = SendApiRequest(options, "/api/v1/node").value("version", "");
   if (version == LOCKSTEP_VERSION) return std::nullopt;
@@ -117,11 +117,11 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   spec.set_sql(ReadSqlFile(job.path));
   spec.set_working_directory(std::filesystem::current_path());
   const ApiClientOptions options = client.CreateOptions();
-  if (const auto changes = job.is_dry_run ? PreviewUpgrade(options, spec, job.path) : std::nullopt)
-    return fmt::print("{}", FormatDryRunReport(*changes));
+  if (const auto report = job.is_dry_run ? PreviewUpgrade(options, spec, job.path) : std::nullopt)
+    return fmt::print("{}", FormatDryRunReport(*report));
   const Json reply = SendSubmission(options, job.is_dry_run ? "/api/v1/dry-run" : "/api/v1/jobs", spec, job.path);
   const ChangeReport changes = DecodeChangeReport(reply.value("changes", Json::array()));
-  if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport(changes));
+  if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport({changes, reply.value("refusal_without_stop", "")}));
   if (reply.contains("warning")) fmt::print(stderr, "warning: {}\n", reply["warning"].get<std::string>());
   fmt::print("{}", FormatChangeReport(changes));
   const Json accepted = WaitForStart(options, job_path, reply);

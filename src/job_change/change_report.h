@@ -27,9 +27,23 @@ inline std::string FormatChangeReport(const ChangeReport& report) {
   return text;
 }
 
-inline std::string FormatDryRunReport(const ChangeReport& report) {
-  return (report.empty() ? "No query with saved state would change.\n" : FormatChangeReport(report)) +
-         "This was a dry run: nothing was stored or started.\n";
+struct DryRunReport {
+  ChangeReport changes;
+  // Why the job is refused unless it first stops cleanly, or empty. A store does not tell a killed job from a running
+  // one.
+  std::string refusal_without_stop;
+};
+
+inline std::string FormatDryRunReport(const DryRunReport& report) {
+  std::string text =
+      report.changes.empty() ? "No query with saved state would change.\n" : FormatChangeReport(report.changes);
+  if (!report.refusal_without_stop.empty()) {
+    text +=
+        "The job is running or was killed, and this edit is accepted only after a clean stop. Without one it is "
+        "refused: " +
+        report.refusal_without_stop + ".\n";
+  }
+  return text + "This was a dry run: nothing was stored or started.\n";
 }
 
 }  // namespace lockstep

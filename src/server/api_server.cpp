@@ -130,8 +130,10 @@ proto::JobSpec ParseSubmission(const std::string& body) {
 }
 
 Reply PreviewJob(const proto::JobSpec& spec, const std::string& store_location) {
-  const ChangeReport changes = PreviewAdmission(*OpenObjectStore(store_location), spec, *PlanSubmittedJob(spec));
-  return {200, Json{{"changes", EncodeChangeReport(changes)}}};
+  const DryRunReport report = PreviewAdmission(*OpenObjectStore(store_location), spec, *PlanSubmittedJob(spec));
+  Json body{{"changes", EncodeChangeReport(report.changes)}};
+  if (!report.refusal_without_stop.empty()) body["refusal_without_stop"] = report.refusal_without_stop;
+  return {200, std::move(body)};
 }
 
 Reply SubmitJob(Node& node, proto::JobSpec spec, const std::string& store_location) {

@@ -77,17 +77,20 @@ proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
   return manifest;
 }
 
+// With `assumes_clean_stop`, it omits the refusals that a stop at the manifest's checkpoint would end.
 ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, proto::JobSpec spec,
-                      const PhysicalPlan& submitted_plan, proto::Manifest& manifest) {
+                      const PhysicalPlan& submitted_plan, proto::Manifest& manifest, bool assumes_clean_stop = false) {
   const std::optional<PhysicalPlan> renumbered_plan = ReserveHintedTables(submitted_plan, manifest, spec);
   const PhysicalPlan& plan = renumbered_plan ? *renumbered_plan : submitted_plan;
   const AuditReader read_audit = [&](const auto& consume) {
     ReadAuditTrail(store, record.job_id(), manifest, consume);
   };
   const bool has_failed = record.state() == proto::JobRecord::FAILED;
-  ChangeReport changes = ApplyJobToManifest(spec, plan, record.is_drained(), has_failed, read_audit, manifest);
+  ChangeReport changes =
+      ApplyJobToManifest(spec, plan, record.is_drained() || assumes_clean_stop, has_failed, read_audit, manifest);
   CheckNewSinkInputs(plan, manifest);
   PinInputStarts(plan.logical_plan, plan.connectors, manifest);
+  if (assumes_clean_stop) return changes;
   ProtectDueResults(store, plan, has_failed, manifest, changes);
   ProtectOrderedResults(store, plan, manifest);
   return changes;
@@ -214,6 +217,23 @@ std::optional<ChangeReport> PreviewHandover(ObjectStore& store, const proto::Job
   return ApplyJob(*handover.predecessor_store(), inherited->record(), spec, plan, *inherited->mutable_manifest());
 }
 
+// `record` is from the log entry with `sequence`.
+DryRunReport PreviewActiveJob(ObjectStore& store, uint64_t sequence, const proto::JobRecord& record,
+                              const proto::JobSpec& spec, const PhysicalPlan& plan, proto::Manifest manifest) {
+  DryRunReport report;
+  try {
+    proto::Manifest killed_manifest = manifest;
+    return {ApplyJob(store, record, spec, plan, killed_manifest)};
+  } catch (const PlanError& error) {
+    report.refusal_without_stop = error.what();
+  } catch (const JobError&) {
+    // A job that has replaced the checkpoint's parts was not killed.
+    if (!ReadEntryAfter(store, sequence)) throw;
+  }
+  report.changes = ApplyJob(store, record, spec, plan, manifest, /*assumes_clean_stop=*/true);
+  return report;
+}
+
 }  // namespace
 
 void CheckJobName(const std::string& name) {
@@ -251,14 +271,14 @@ Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const pro
       "the trial with --from-savepoint");
 }
 
-ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan) {
+DryRunReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan) {
   spec.set_allows_changes(true);
   while (true) {
     const proto::LogEntry entry = ReadLatestEntry(store);
     const proto::JobRecord* record = FindJob(entry, spec.name());
     if (record == nullptr) {
       CheckNewJobName(spec.name());
-      if (const auto changes = PreviewHandover(store, {}, /*checkpoint_id=*/0, spec, plan)) return *changes;
+      if (const auto changes = PreviewHandover(store, {}, /*checkpoint_id=*/0, spec, plan)) return {*changes};
       break;
     }
     proto::Manifest manifest;
@@ -269,15 +289,10 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
       if (ReadEntryAfter(store, entry.sequence())) continue;
       throw;
     }
-    if (const auto changes = PreviewHandover(store, *record, manifest.checkpoint_id(), spec, plan)) return *changes;
+    if (const auto changes = PreviewHandover(store, *record, manifest.checkpoint_id(), spec, plan)) return {*changes};
     if (std::string warning; SelectSavepoint(store, *record, manifest, spec, warning)) break;
-    if (!IsJobActive(*record)) return ApplyJob(store, *record, spec, plan, manifest);
-    const AuditReader read_audit = [&](const auto& consume) {
-      ReadAuditTrail(store, record->job_id(), manifest, consume);
-    };
-    const std::optional<PhysicalPlan> renumbered_plan = ReserveHintedTables(plan, manifest, spec);
-    return ApplyJobToManifest(spec, renumbered_plan ? *renumbered_plan : plan, /*is_drained=*/true,
-                              /*has_failed=*/false, read_audit, manifest);
+    if (!IsJobActive(*record)) return {ApplyJob(store, *record, spec, plan, manifest)};
+    return PreviewActiveJob(store, entry.sequence(), *record, spec, plan, std::move(manifest));
   }
   if (spec.savepoint_location().empty()) {
     for (const Query& query : plan.logical_plan.queries) EnforceRefusals(query);
@@ -286,7 +301,7 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
     return {};
   }
   proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
-  return ApplyJobToSavepoint(spec, plan, savepoint);
+  return {ApplyJobToSavepoint(spec, plan, savepoint)};
 }
 
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,

@@ -37,7 +37,7 @@ Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const pro
                    const PhysicalPlan& plan, const std::string& manifest_key, JobIdReservations& reservations);
 
 // Returns what admitting the job would change if it had stopped at its last checkpoint. Writes nothing.
-ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan);
+DryRunReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan);
 
 // Makes the store that of a new invocation of `lockstep run`, which fences an earlier one, and lets its nodes start a
 // term at once. Returns the new entry, or the current one, with nothing written, if the job has finished.

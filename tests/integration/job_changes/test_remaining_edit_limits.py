@@ -6,6 +6,8 @@ import re
 
 import pytest
 from adoption_jobs import preview_edit, set_time_zone
+from cluster_client import start_cluster, submit_job, wait_for_checkpoints, wait_for_nodes
+from kafka_jobs import FILE_SINK
 from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from minio_server import MinioServer
@@ -25,6 +27,8 @@ from spilled_edit_jobs import EDITS, SPILL_REFUSAL, SharedJob
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("remaining_edit_limits")
+
+CLEAN_STOP_CONDITION = "accepted only after a clean stop"
 
 
 @pytest.fixture
@@ -78,13 +82,37 @@ def test_a_hint_can_change_in_a_view_that_precedes_the_sinks(topic, tmp_path):
         assert read_totals(tmp_path, name) == {0: 10, 10: 10, 20: 10}
 
 
-@mark_known_bug(103, is_deterministic=False)
 def test_a_dry_run_after_a_kill_reports_the_refusal_for_spilled_input(kafka, driver, tmp_path):
     job = SharedJob(kafka, driver, tmp_path)
     job.read_first_rounds(is_killed=True)
+    sql = (tmp_path / "job.sql").read_text()
     job.write_queries(EDITS["reorder"])
     assert SPILL_REFUSAL in job.read_refusal()
-    assert SPILL_REFUSAL in job.read_refusal("--dry-run")
+    report = run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stdout
+    assert CLEAN_STOP_CONDITION in report and SPILL_REFUSAL in report
+    assert CLEAN_STOP_CONDITION not in preview_edit(tmp_path, sql)
+
+    job.read_first_rounds()
+    job.write_queries(EDITS["reorder"])
+    assert CLEAN_STOP_CONDITION not in run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stdout
+    job.check_edited_job()
+
+
+def test_a_dry_run_on_a_cluster_reports_that_an_edit_needs_a_clean_stop(topic, tmp_path):
+    rolling_options = FILE_SINK | {"path": "output/rolled", "sink.rolling-policy.rollover-interval": "1 h"}
+    sql = topic.declare_table() + declare_sink("totals") + declare_sink("rolled", options=rolling_options)
+    (tmp_path / "edited.sql").write_text(sql + format_insert("totals"))
+    (tmp_path / "job.sql").write_text(sql + format_insert("totals") + format_insert("rolled"))
+    topic.produce_seconds(range(15))
+    arguments = ["submit", "edited.sql", "--name", "job", "--dry-run"]
+    with start_cluster(tmp_path, 1):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        wait_for_checkpoints(tmp_path, "job", 2)
+        report = run_lockstep(tmp_path, *arguments).stdout
+        assert "'rolled' is removed" in report and CLEAN_STOP_CONDITION in report
+        run_lockstep(tmp_path, "stop", "job")
+        assert CLEAN_STOP_CONDITION not in run_lockstep(tmp_path, *arguments).stdout
 
 
 def test_the_time_zone_of_an_upgraded_query_changes_once_it_has_a_watermark(kafka, driver, tmp_path):
