@@ -11,3 +11,6 @@ as another job, and the changelog names only a floating-point SUM of IF. TRUNCAT
 resumed, but 11 no longer did, such as a SUM of IF beside STDDEV_POP below a second window. So it was not kept. Using the saved nullability for all terms is untried. The bug is open; the refusal has a rewrite that keeps the state.
 
 **Test.** `test_sum_of_if_beside_double_sum_resumes`.
+
+**The refusal** now names the rewrite. Of 72 jobs that 0.2.0 finished, with 6 summands, 6 neighbouring aggregates and 2 shapes, 8 are refused, all under ROLLUP. The TRY_CAST must have
+exactly the summand's type: for `TRUNCATE(DECIMAL(19, 4), 2)` only DECIMAL(18, 2) kept the state, so the manual gives that example.
