@@ -4,14 +4,11 @@ import re
 from pathlib import Path
 
 from lockstep_command import PROJECT_ROOT
-from open_bug_cases import CASE_NAMES_BY_BUG
 
 
 def list_marked_bugs():
     texts = [path.read_text() for path in Path(__file__).parents[1].glob("*/*.py")]
-    return {int(number) for text in texts for number in re.findall(r"mark_known_bug\((\d+)", text)} | set(
-        CASE_NAMES_BY_BUG
-    )
+    return {int(number) for text in texts for number in re.findall(r"mark_known_bug\((\d+)", text)}
 
 
 def test_page_lists_exactly_the_open_bugs():
