@@ -2,7 +2,7 @@
 # Installs what this machine lacks, and does nothing if it lacks nothing. Usage: install_packages.sh GROUP...
 #   build    the compiler and the libraries
 #   test     also the sanitizer runtimes, and the Python tools in .venv
-#   lint     also clang-format, clang-tidy and ShellCheck, and the Python tools in .venv
+#   lint     also clang-format, clang-tidy, ShellCheck, the headers that a benchmark includes, and the Python tools in .venv
 #   package  also the tools that make a Debian package
 #   deploy   also Chromium, Prometheus and systemd, for the tests of the status page and of deploy/
 set -euo pipefail
@@ -20,7 +20,7 @@ for group in "$@"; do
   case $group in
     build) ;;
     test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
-    lint) packages+=(clang-format-19 clang-tidy-19 clang-tools-19 git python3-venv shellcheck) needs_python_tools=true ;;
+    lint) packages+=(clang-format-19 clang-tidy-19 clang-tools-19 git librdkafka-dev python3-venv shellcheck) needs_python_tools=true ;;
     package) packages+=(dpkg-dev file) ;;
     deploy) packages+=(chromium prometheus systemd) ;;
     *) echo "error: unknown group '$group'; expected build, test, lint, package or deploy" >&2 && exit 2 ;;
