@@ -435,14 +435,20 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
 }
 
 // Returns why the comparison of `sink` allows no verdict, or an empty string.
-std::string FindUndecidedReason(const PhysicalPlan& plan, const proto::Manifest& manifest, const SinkRows& sink,
-                                int table_index, const VerificationOptions& options) {
+std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, const SinkRows& sink, int table_index,
+                                const VerificationOptions& options) {
   if (!sink.result.HasDifferingRows()) {
     if (options.trusts_overrides || sink.result.override_dependent_records.empty()) return "";
     return fmt::format(
         "{} late records depend on overrides, whose timing cannot be recomputed. Review 'lockstep audit --overrides' "
         "and '--records', and then omit --strict",
         sink.result.override_dependent_records.size());
+  }
+  if (const proto::JobReference& successor = job.record.successor(); successor.inherits_state()) {
+    return fmt::format(
+        "the job is retired, and its successor writes this sink too. Verify the rows of both with --store '{}' --name "
+        "'{}'",
+        successor.store_location(), successor.name());
   }
   if (const std::set<int> outer_indexes = ListOuterSinks(plan, table_index);
       !outer_indexes.empty() && sink.result.missing_row_count == 0) {
@@ -452,7 +458,7 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const proto::Manifest&
         plan.logical_plan.tables[*outer_indexes.begin()]->name);
   }
   for (const int query_index : sink.query_indexes) {
-    if (const TablePtr table = FindTableWithUnrecordedSkips(plan, manifest, query_index)) {
+    if (const TablePtr table = FindTableWithUnrecordedSkips(plan, job.manifest, query_index)) {
       return fmt::format(
           "table '{}' has 'scan.skip.records' and may have been read by release 0.2.0 or earlier, which did not record "
           "whether "
@@ -520,7 +526,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
     if (sink.result.IsCompared()) {
       CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
-      sink.result.undecided_reason = FindUndecidedReason(plan, job.manifest, sink, table_index, options);
+      sink.result.undecided_reason = FindUndecidedReason(plan, job, sink, table_index, options);
     }
     verification.sinks.push_back(std::move(sink.result));
   }

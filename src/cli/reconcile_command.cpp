@@ -139,6 +139,11 @@ class Reconciliation {
     if (plan_.logical_plan.window_end_bounds == WindowEndBounds{}) {
       throw PlanError("the job has no setting 'lockstep.window-end.*', so there is no boundary to reconcile");
     }
+    // This store lacks the successor's overrides and publications, and the successor would not learn of new ones.
+    if (const proto::JobReference& successor = job_.record.successor(); successor.inherits_state()) {
+      throw PlanError("the job is retired; reconcile its successor with --store '{}' --name '{}'",
+                      successor.store_location(), successor.name());
+    }
   }
 
   // Returns whether every record at a boundary is now in one row.

@@ -174,6 +174,13 @@ class Source {
     return ListPartitions({});
   }
 
+  // As ListInheritingPartitions, for a table that continues one with the same topic options. As in a running job, new
+  // topics start at offset 0 too, and a deleted one is a JobError unless the table accepts that.
+  virtual std::vector<PartitionInfo> ListContinuingPartitions(
+      const std::vector<PartitionInfo>& /*earlier_partitions*/) const {
+    return ListPartitions({});
+  }
+
   // Returns the key of an option that had another value when `known` was listed, if the partitions show one.
   virtual std::optional<std::string> FindChangedOption(const std::vector<PartitionInfo>& /*known*/) const {
     return std::nullopt;

@@ -35,6 +35,10 @@ struct RequiredInput {
   Lookback lookback;
 };
 
+int64_t GetMaxInterval(const IntervalJoinNode& join) {
+  return std::max(std::abs(join.lower_bound), std::abs(join.upper_bound));
+}
+
 // Returns an upper bound of the difference between two time attributes of one output row.
 int64_t FindMaxTimeDifference(const LogicalNode& node) {
   if (std::holds_alternative<WindowAggregateNode>(node.operation)) return 0;
@@ -42,7 +46,7 @@ int64_t FindMaxTimeDifference(const LogicalNode& node) {
   for (const LogicalNodePtr& input : node.inputs) difference_ms += FindMaxTimeDifference(*input);
   if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) return difference_ms + assign->window.size;
   const auto* join = std::get_if<IntervalJoinNode>(&node.operation);
-  return difference_ms + (join != nullptr ? std::max(std::abs(join->lower_bound), std::abs(join->upper_bound)) : 0);
+  return difference_ms + (join != nullptr ? GetMaxInterval(*join) : 0);
 }
 
 // These two take the offset that gives the lesser result, of those before and after a nearby clock change.
@@ -214,6 +218,23 @@ std::map<int, int64_t> FindMinEventTimesByWindowStart(const LogicalNode& root, i
   LOCKSTEP_CHECK(min_window_start > kMinWatermark / 2, "min_window_start is {}, which is no time", min_window_start);
   return SelectMember(FindRequiredInputs(root, {TimeKind::kWindowStart, min_window_start}),
                       &RequiredInput::min_event_time);
+}
+
+int64_t ComputeLookahead(const LogicalNode& root) {
+  int64_t lookahead_ms = 0;
+  for (const LogicalNodePtr& input : root.inputs) lookahead_ms = std::max(lookahead_ms, ComputeLookahead(*input));
+  if (const auto* join = std::get_if<IntervalJoinNode>(&root.operation)) return lookahead_ms + GetMaxInterval(*join);
+  // A record at the end of a session extends it.
+  const auto* assign = std::get_if<WindowAssignNode>(&root.operation);
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&root.operation);
+  const bool is_session = (assign != nullptr && assign->window.kind == WindowKind::kSession) ||
+                          (aggregate != nullptr && aggregate->window.spec.kind == WindowKind::kSession);
+  return lookahead_ms + (is_session ? 1 : 0);
+}
+
+int64_t ComputeBoundaryWatermark(const TableDefinition& table, int64_t boundary) {
+  const bool is_instant = table.event_time->type.kind == TypeKind::kTimestampLtz;
+  return is_instant ? table.time_zone.ToTimerInstant(boundary - 1) : boundary - 1;
 }
 
 std::string DescribeLookbacks(const LogicalNode& root) {

@@ -39,6 +39,13 @@ std::map<int, int64_t> FindMinEventTimes(const LogicalNode& root, int64_t min_wi
 // Likewise for the windows that start at or after `min_window_start`. The gap before such a session bounds its history.
 std::map<int, int64_t> FindMinEventTimesByWindowStart(const LogicalNode& root, int64_t min_window_start);
 
+// Returns an upper bound of the time by which a record follows the last millisecond of a window that it affects.
+int64_t ComputeLookahead(const LogicalNode& root);
+
+// Returns the watermark that completes the windows that end at or before the local time `boundary`. `table` must have
+// an event time.
+int64_t ComputeBoundaryWatermark(const TableDefinition& table, int64_t boundary);
+
 // Returns one line such as "bid 90 s, win 1 min", or an empty string if no result depends on an earlier record.
 std::string DescribeLookbacks(const LogicalNode& root);
 

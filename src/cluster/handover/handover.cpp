@@ -76,6 +76,7 @@ Handover::Handover(const proto::JobRecord& record, uint64_t checkpoint_id, const
                                  predecessor_manifest_.checkpoint_id() < checkpoint_id)) {
     throw MakeRetiredJobError(record);
   }
+  CheckPredecessorRole(predecessor_record_, spec);
   start_ = ChooseSuccessorStart(predecessor_manifest_, plan);
   if (record.has_successor() && start_ != SuccessorStart::kInheritState) throw MakeRetiredJobError(record);
 }
@@ -160,6 +161,7 @@ void Handover::RetirePredecessor(ObjectStore& store, const proto::JobRecord& rec
   proto::JobReference successor;
   successor.set_store_location(NormalizeLocation(spec_.store_location(), std::filesystem::current_path()));
   successor.set_name(record.name());
+  successor.set_inherits_state(start_ == SuccessorStart::kInheritState);
   successor.set_handover_id(ComputeHandoverId(store.Read(kHandoverSeedKey).value()));
   RetireJob(*predecessor_store_, predecessor_record_, successor);
 }

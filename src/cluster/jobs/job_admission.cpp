@@ -14,6 +14,7 @@
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/handover/handover.h"
+#include "cluster/handover/job_role.h"
 #include "cluster/publishing/sink_claims.h"
 #include "job_change/due_results.h"
 #include "job_change/job_change.h"
@@ -183,6 +184,7 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manif
     const std::string replaced_manifest_key = record.manifest_key();
     record = ReserveRestoredJob(store, record.name(), *savepoint, reservations);
     record.set_restored_location(spec.savepoint_location());
+    if (spec.role() == proto::TRIAL) RecordOriginalLocations(*savepoint, record);
     const auto source_store = is_inherited ? handover.predecessor_store() : OpenObjectStore(spec.savepoint_location());
     changes = is_inherited ? ApplyJob(*source_store, savepoint->record(), spec, plan, *savepoint->mutable_manifest())
                            : ApplyJobToSavepoint(spec, plan, *savepoint);

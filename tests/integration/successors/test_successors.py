@@ -4,10 +4,11 @@ import shutil
 
 import pytest
 from background_process import RunningJob
+from cutover_jobs import DIFFERENT_STATUS
 from event_jobs import list_audit_records
 from kafka_jobs import BOUNDED, describe_group, make_messages, read_file_ids, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
-from successor_jobs import SUCCESSOR_OPTIONS, create_source
+from successor_jobs import GROUP_START, SUCCESSOR_OPTIONS, create_source
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("successors")
@@ -183,3 +184,128 @@ def test_a_successor_that_fails_before_its_first_checkpoint_keeps_its_start(kafk
     shutil.rmtree(tmp_path / "output")
     run_lockstep(tmp_path, "run", "job.sql", "--store", "successor")
     assert read_file_ids(tmp_path) == [10]
+
+
+def run_bounded_job(directory, sql, *arguments):
+    (directory / "job.sql").write_text(sql)
+    run_lockstep(directory, "run", "job.sql", *arguments)
+
+
+def test_a_finished_predecessor_must_have_read_all_records_before_the_boundary(topic, tmp_path):
+    run_bounded_job(tmp_path, format_boundary("until") + format_job(topic, "partial", BOUNDED))
+    successor_sql = format_boundary("after") + format_job(topic, "next", BOUNDED)
+    (tmp_path / "job.sql").write_text(successor_sql)
+    assert "no record has passed the boundary" in read_refusal(tmp_path, *SUCCESSOR_OPTIONS)
+    topic.produce_seconds([30, *range(25, 30), *range(31, 40)])
+    for options in ([], ["--dry-run"]):
+        assert "unread record at offset 26" in read_refusal(tmp_path, *SUCCESSOR_OPTIONS, *options)
+
+    run_bounded_job(tmp_path, format_boundary("until") + format_job(topic, "totals", BOUNDED), "--store", "repeated")
+    topic.produce_seconds([29])  # It is late for an uninterrupted job too.
+    run_bounded_job(tmp_path, successor_sql, "--store", "successor", "--predecessor", "repeated")
+    assert_whole_windows(tmp_path, "totals", [0, 10, 20])
+    assert_whole_windows(tmp_path, "next", [30])
+
+
+@pytest.mark.parametrize(
+    ("window_input", "is_complete"),
+    [
+        pytest.param("TUMBLE(TABLE events", True, id="tumble"),
+        pytest.param("SESSION(TABLE events PARTITION BY k", False, id="session"),
+        pytest.param(
+            "TUMBLE((SELECT a.k, a.ts FROM events a JOIN events b ON a.k = b.k "
+            "AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '10' SECOND)",
+            False,
+            id="interval_join",
+        ),
+    ],
+)
+def test_a_record_at_the_boundary_can_belong_to_the_predecessor(window_input, is_complete, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([20])
+    sql = format_job(topic, options=BOUNDED).replace("TUMBLE(TABLE events", window_input)
+    run_bounded_job(tmp_path, format_boundary("until") + sql)
+    topic.produce_seconds([30, 50])
+    (tmp_path / "job.sql").write_text(format_boundary("after") + sql.replace("output/totals", "output/next"))
+    if is_complete:
+        run_lockstep(tmp_path, "run", "job.sql", *SUCCESSOR_OPTIONS)
+        assert read_totals(tmp_path, "next") == {30: 1, 50: 1}
+    else:
+        assert "unread record at offset 1" in read_refusal(tmp_path, *SUCCESSOR_OPTIONS)
+
+
+def test_a_query_without_state_gets_a_successor_at_a_boundary(topic, tmp_path):
+    sql = format_job(topic).replace("COUNT(*)", "price").replace("GROUP BY window_start, window_end, k", "")
+    successor_sql = format_boundary("after") + sql.replace("output/totals", "output/next")
+    run_until_window(tmp_path, format_boundary("until") + sql, "totals", 20)
+    topic.produce_seconds(range(25, 40))
+    (tmp_path / "job.sql").write_text(successor_sql)
+    assert "unread record at offset 25" in read_refusal(tmp_path, *SUCCESSOR_OPTIONS)
+    (tmp_path / "job.sql").write_text(format_boundary("until") + sql)
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: len(read_committed_rows(tmp_path / "output")["totals"]) >= 30, "30 rows")
+        job.stop()
+    run_until_window(tmp_path, successor_sql, "next", 30, *SUCCESSOR_OPTIONS)
+    row_counts = {name: len(rows) for name, rows in read_committed_rows(tmp_path / "output").items()}
+    assert row_counts == {"totals": 30, "next": 10}
+
+
+def test_a_successor_at_a_boundary_is_told_to_leave_the_group_offsets(topic, tmp_path):
+    topic.produce_seconds(range(25, 40))
+    run_bounded_job(tmp_path, format_boundary("until") + format_job(topic, options=BOUNDED | GROUP_START))
+    (tmp_path / "job.sql").write_text(format_boundary("after") + format_job(topic, "next", BOUNDED | GROUP_START))
+    result = run_lockstep(tmp_path, "run", "job.sql", *SUCCESSOR_OPTIONS, expected_status=FAILED_STATUS)
+    assert "at a window boundary, needs a 'scan.startup.mode'" in result.stderr
+    run_bounded_job(tmp_path, format_boundary("after") + format_job(topic, "next", BOUNDED), *SUCCESSOR_OPTIONS)
+    assert_whole_windows(tmp_path, "next", [30])
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_a_recurring_job_reads_a_new_topic_from_its_start(is_recreated, kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    source |= BOUNDED | {"topic": None, "topic-pattern": f"{topic}.*", "properties.auto.offset.reset": "latest"}
+    run_lockstep(write_job(tmp_path / "first", source), "run", "job.sql")
+    options = ["--predecessor", "first/.lockstep"]
+    new_topic = topic if is_recreated else f"{topic}-next"
+    if is_recreated:
+        driver.delete_topic(topic)
+    driver.create_topic(new_topic, 1)
+    driver.produce(new_topic, make_messages([10, 11]))
+    if is_recreated:
+        assert "'scan.skip.deleted-topics'" in read_refusal(write_job(tmp_path, source), *options)
+        source["scan.skip.deleted-topics"] = topic
+    run_lockstep(write_job(tmp_path, source), "run", "job.sql", *options)
+    assert read_file_ids(tmp_path) == [10, 11]
+
+
+def test_verify_and_reconcile_of_a_retired_job_name_its_successor(topic, tmp_path):
+    sql = format_boundary("until") + format_job(topic)
+    run_until_window(tmp_path, sql, "totals", 10)
+    topic.produce_seconds(range(25, 35))
+    run_until_window(tmp_path, sql, "totals", 20, *SUCCESSOR_OPTIONS)
+    expected_advice = f"--store '{tmp_path}/successor'"
+    output = run_lockstep(tmp_path, "verify", "job.sql", expected_status=DIFFERENT_STATUS).stdout
+    assert output.splitlines()[-1].startswith("incomplete")
+    assert expected_advice in output
+    arguments = ["reconcile", "job.sql", "job.sql", "--flink-until", "2024-01-01 00:00:30", "--publish"]
+    assert expected_advice in run_lockstep(tmp_path, *arguments, expected_status=REFUSED_STATUS).stderr
+
+
+def test_a_trial_never_writes_the_empty_sink_of_its_predecessor(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds(range(5))
+    trial_options = ["--store", "trial", "--predecessor", ".lockstep", "--trial", "--allow-changes"]
+    for sink_directory, options in (("totals", []), ("trial", trial_options)):
+        (tmp_path / "job.sql").write_text(format_job(topic, sink_directory))
+        with RunningJob(tmp_path, *options) as job:
+            job.wait_for_checkpoints(2)
+            job.stop()
+    topic.produce_seconds(range(5, 25))
+    for sink_directory in ("totals", "../output/totals"):
+        (tmp_path / "job.sql").write_text(format_job(topic, sink_directory))
+        assert "must not write the sink" in read_refusal(tmp_path, *trial_options)
+    second_options = ["--store", "second", "--predecessor", "trial", "--allow-changes"]
+    assert "must not write the sink" in read_refusal(tmp_path, *second_options, "--trial")
+    assert "name that job as the predecessor" in read_refusal(tmp_path, *second_options)
+    run_until_window(tmp_path, format_job(topic), "totals", 10)
+    assert_whole_windows(tmp_path, "totals", [0, 10])

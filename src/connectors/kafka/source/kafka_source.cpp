@@ -53,6 +53,13 @@ class KafkaSource final : public Source {
     return partitions;
   }
 
+  std::vector<PartitionInfo> ListContinuingPartitions(
+      const std::vector<PartitionInfo>& earlier_partitions) const override {
+    std::vector<PartitionInfo> partitions;
+    RunListing([&](KafkaClient& client) { partitions = lister_.ListContinuingPartitions(client, earlier_partitions); });
+    return partitions;
+  }
+
   std::vector<PartitionInfo> ListInheritingPartitions(
       const std::vector<PartitionInfo>& earlier_partitions) const override {
     std::vector<PartitionInfo> partitions;

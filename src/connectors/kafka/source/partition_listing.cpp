@@ -133,7 +133,8 @@ void CheckGroupStart(const CommittedOffsets& committed, const std::string& topic
   throw JobError(
       "a Lockstep job has committed the offsets of topic '{}' in group '{}', and a start there could repeat records "
       "or emit partial windows. To continue that job, stop it and name its store with --predecessor; add --trial to "
-      "run beside it. To start independently of it, choose a 'scan.startup.mode' that does not read the group",
+      "run beside it. A job that is independent of it, or follows it at a window boundary, needs a 'scan.startup.mode' "
+      "that does not read the group, such as 'timestamp'",
       topic_name, committed.group_id);
 }
 
@@ -206,6 +207,16 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client, 
         topics.front().name);
   }
   return AddTruncationSuccessors(std::move(partitions), skips_, /*is_first_listing=*/false);
+}
+
+std::vector<PartitionInfo> PartitionLister::ListContinuingPartitions(
+    KafkaClient& client, std::vector<PartitionInfo> earlier_partitions) const {
+  const ClusterMetadata metadata = FetchTableMetadata(client, earlier_partitions);
+  CheckKnownPartitions(metadata, earlier_partitions, skips_);
+  for (const TopicMetadata& topic : FindTopics(metadata)) {
+    earlier_partitions.push_back({.name = KafkaPartition{.topic = topic.name}.GetName()});
+  }
+  return ListPartitions(client, {}, earlier_partitions);
 }
 
 std::optional<std::string> PartitionLister::FindExistingPartition(KafkaClient& client,

@@ -36,6 +36,10 @@ class PartitionLister {
   std::vector<PartitionInfo> ListPartitions(KafkaClient& client, const std::vector<PartitionInfo>& known,
                                             const std::vector<PartitionInfo>& earlier_partitions = {}) const;
 
+  // As Source::ListContinuingPartitions.
+  std::vector<PartitionInfo> ListContinuingPartitions(KafkaClient& client,
+                                                      std::vector<PartitionInfo> earlier_partitions) const;
+
   // As Source::FindExistingPartition.
   std::optional<std::string> FindExistingPartition(KafkaClient& client, const std::vector<PartitionInfo>& ended) const;
 

@@ -1,0 +1,78 @@
+#include "replay/unread_input.h"
+
+#include <algorithm>
+
+#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/source_retention.h"
+#include "plan/lookback.h"
+#include "plan/result_bounds.h"
+#include "reference/driver/table_reader.h"
+#include "replay/range_scan.h"
+
+namespace lockstep {
+namespace {
+
+// The records at these offsets before a partition's end give its watermark there.
+constexpr int64_t kWatermarkOffsetCount = 1024;
+
+struct SearchResult {
+  std::optional<std::string> unread_record;
+  bool has_later_record = false;
+};
+
+// `max_event_time` is the greatest that the earlier job needed.
+void SearchTable(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions,
+                 int64_t max_event_time, SearchResult& result) {
+  const std::vector<OffsetRange> retained_ranges = source.GetRetention()->ListRetainedRanges(partitions);
+  std::vector<int64_t> unread_offsets;
+  std::map<int, OffsetRange> ranges;
+  for (int index = 0; index < std::ssize(partitions); ++index) {
+    unread_offsets.push_back(KafkaPartition::FromInfo(partitions[index]).start_offset);
+    ranges[index] = {std::max(unread_offsets.back() - kWatermarkOffsetCount, retained_ranges[index].begin),
+                     retained_ranges[index].end};
+  }
+  const int64_t watermark_delay_ms = FindMaxWatermarkDelay(table).value_or(0);
+  TableReader reader(table, source, {});
+  ScanOffsetRanges(source, partitions, ranges, /*thread_count=*/1, [&](const RecordChunk& chunk) {
+    const SampledRows decoded = reader.DecodeChunk(chunk);
+    for (size_t index = 0; index < decoded.entries.size(); ++index) {
+      const std::optional<int64_t> event_time = reader.ComputeEventTime(decoded.rows.GetRow(index));
+      if (!event_time) continue;
+      const int64_t offset = GetOffset(decoded.entries[index].position);
+      if (*event_time > max_event_time) {
+        result.has_later_record = true;
+        if (*event_time - watermark_delay_ms >= max_event_time) return false;
+      } else if (offset >= unread_offsets[chunk.partition_index]) {
+        result.unread_record =
+            fmt::format("table '{}', partition {} has the unread record at offset {}, whose event time can affect them",
+                        table.name, partitions[chunk.partition_index].name, offset);
+        return false;
+      }
+    }
+    return true;
+  });
+}
+
+}  // namespace
+
+std::optional<std::string> FindUnreadInput(const LogicalPlan& plan, const JobConnectors& connectors,
+                                           const std::map<int, std::vector<PartitionInfo>>& remaining_partitions) {
+  std::map<int, int64_t> lookaheads_ms;  // By table index.
+  for (const Query& query : plan.queries) {
+    for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
+      if (!table->event_time || !remaining_partitions.contains(table_index)) continue;
+      lookaheads_ms[table_index] = std::max(lookaheads_ms[table_index], ComputeLookahead(*query.root));
+    }
+  }
+  SearchResult result;
+  for (const auto& [table_index, lookahead_ms] : lookaheads_ms) {
+    const TableDefinition& table = *plan.tables[table_index];
+    SearchTable(table, *connectors.sources.at(table_index), remaining_partitions.at(table_index),
+                ComputeBoundaryWatermark(table, plan.window_end_bounds.after) + lookahead_ms, result);
+    if (result.unread_record) return result.unread_record;
+  }
+  if (result.has_later_record || lookaheads_ms.empty()) return std::nullopt;
+  return "no record has passed the boundary yet, so they can still get records";
+}
+
+}  // namespace lockstep
