@@ -29,16 +29,21 @@ bool CanGiveRow(const std::vector<const SessionRecord*>& records, const std::vec
   for (const SessionRecord* entry : records) last_time = std::max(last_time, entry->record.local_time);
   return std::ranges::any_of(ListLateRanges(late_count), [&](const std::pair<size_t, size_t>& late_range) {
     std::vector<const TracedRow*> selected;
+    std::vector<TimeRange> unused_sessions = sessions;
     for (size_t late_index = 0; const SessionRecord* entry : records) {
       const bool is_selected = entry->own_session ? std::ranges::count(sessions, *entry->own_session) != 0
                                                   : late_range.first <= late_index && late_index < late_range.second;
       if (is_selected) selected.push_back(&entry->record);
-      if (entry->own_session) continue;
+      if (entry->own_session) {
+        std::erase(unused_sessions, *entry->own_session);
+        continue;
+      }
       // Flink drops a record at the row's last time only after it has fired the row.
       if (!is_selected && entry->record.local_time == last_time) break;
       ++late_index;
     }
-    return gives_row(selected);
+    // With an unused session, the selection is that of a smaller set, and no second attribution.
+    return unused_sessions.empty() && gives_row(selected);
   });
 }
 

@@ -82,3 +82,14 @@ def test_a_late_record_after_a_reconciled_cutover_repeats_no_row_of_flink(kafka,
     topic.produce_seconds([570])
     publish_sessions(tmp_path, 18)
     assert read_event_counts(tmp_path) == [1]
+
+
+def test_a_dropped_record_at_the_last_time_of_a_row_leaves_one_attribution(kafka, driver, tmp_path):
+    """Of the three records of second 560, both engines drop the second one, and the third joins the next session."""
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([550, 560, 595, 560, 585, 560, 1200])
+    write_session_job(tmp_path, topic.declare_table(options={"scan.order": "watermark"}), "after")
+    (tmp_path / "flink/sessions/part-0").write_text('"2024-01-01 00:09:10","2024-01-01 00:09:50",a,2\n')
+    run_until_input(tmp_path, 7)
+    publish_sessions(tmp_path, 10)
+    assert read_event_counts(tmp_path) == [3]
