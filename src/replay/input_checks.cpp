@@ -20,6 +20,12 @@ std::vector<PartitionInfo> FindOrListPartitions(const TableDefinition& table, co
   return partitions.empty() ? connectors.ListPartitions(table, {}) : partitions;
 }
 
+std::vector<int> ListQueryIndexes(const LogicalPlan& plan) {
+  std::vector<int> query_indexes(plan.queries.size());
+  std::iota(query_indexes.begin(), query_indexes.end(), 0);
+  return query_indexes;
+}
+
 bool IsBackfilledTopic(const JobConnectors& connectors, int table_index) {
   return connectors.replayed_partitions.contains(table_index) && connectors.sources.at(table_index)->GetRetention();
 }
@@ -103,11 +109,15 @@ std::map<int, std::vector<PartitionInfo>> CheckInputStarts(const LogicalPlan& pl
 
 void PinInputStarts(const LogicalPlan& plan, const JobConnectors& connectors, proto::Manifest& manifest) {
   if (manifest.checkpoint_id() != 0) return;
-  std::vector<int> query_indexes(plan.queries.size());
-  std::iota(query_indexes.begin(), query_indexes.end(), 0);
-  for (const auto& [table_index, partitions] : CheckInputStarts(plan, connectors, query_indexes, manifest)) {
+  for (const auto& [table_index, partitions] : CheckInputStarts(plan, connectors, ListQueryIndexes(plan), manifest)) {
     SetPartitions(manifest, table_index, partitions);
   }
+}
+
+void CheckMovedCutover(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
+                       int64_t saved_boundary) {
+  if (manifest.checkpoint_id() == 0 || plan.window_end_bounds.after >= saved_boundary) return;
+  CheckInputStarts(plan, connectors, ListQueryIndexes(plan), manifest);
 }
 
 void CheckUnreadBackfillInput(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,

@@ -19,6 +19,10 @@ std::map<int, std::vector<PartitionInfo>> CheckInputStarts(const LogicalPlan& pl
 // Applies CheckInputStarts to all queries of a job without a checkpoint, and stores the listings in `manifest`.
 void PinInputStarts(const LogicalPlan& plan, const JobConnectors& connectors, proto::Manifest& manifest);
 
+// Applies CheckInputStarts to all queries of a job whose 'lockstep.window-end.after' now precedes `saved_boundary`.
+void CheckMovedCutover(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
+                       int64_t saved_boundary);
+
 // Throws PlanError if a backfill would not find every row that the original job has read after the positions in
 // `manifest`, which is the backfill's own, and empty before its start.
 void CheckUnreadBackfillInput(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,

@@ -10,6 +10,7 @@
 #include "checkpoint/hinted_tables.h"
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
 #include "checkpoint/savepoint.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
@@ -87,10 +88,12 @@ ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, proto:
     ReadAuditTrail(store, record.job_id(), manifest, consume);
   };
   const bool has_failed = record.state() == proto::JobRecord::FAILED;
+  const int64_t saved_boundary = GetWindowEndBounds(manifest.identity()).after;
   ChangeReport changes =
       ApplyJobToManifest(spec, plan, record.is_drained() || assumes_clean_stop, has_failed, read_audit, manifest);
   CheckNewSinkInputs(plan, manifest);
   PinInputStarts(plan.logical_plan, plan.connectors, manifest);
+  CheckMovedCutover(plan.logical_plan, plan.connectors, manifest, saved_boundary);
   if (assumes_clean_stop) return changes;
   ProtectDueResults(store, plan, has_failed, manifest, changes);
   ProtectOrderedResults(store, plan, manifest);

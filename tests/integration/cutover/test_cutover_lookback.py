@@ -1,6 +1,7 @@
 """A job with `lockstep.window-end.after` reads every record that its windows need, or is refused."""
 
 import pytest
+from background_process import RunningJob
 from cluster_client import start_cluster, submit_job, wait_for_nodes
 from cutover_jobs import COLUMNS, DIFFERENT_STATUS, SESSIONS, WINDOWS, add_settings, format_time, make_row
 from event_jobs import EVENT_COLUMNS, format_event, verify_job
@@ -65,6 +66,27 @@ def test_a_cluster_refuses_a_late_start(write_cutover, driver, topic, tmp_path):
         write_cutover(JOINED_WINDOWS, 40)
         submit_job(tmp_path, "job.sql")
         wait_until(lambda: make_row(60, 70, 2, 10) in read_file_rows(tmp_path), "the first window")
+
+
+def test_an_edit_cannot_move_the_boundary_before_the_lookback(kafka, driver, topic, tmp_path):
+    def write_sql(boundary):
+        start = {"scan.startup.mode": "timestamp", "scan.startup.timestamp-millis": get_timestamp(40)}
+        write_job(tmp_path, get_table_options(kafka, topic) | start, FILE_SINK, EVENT_COLUMNS, COLUMNS, JOINED_WINDOWS)
+        add_settings(tmp_path / "job.sql", after=boundary)
+
+    produce_events(driver, topic, PAIRED_EVENTS[:90])
+    write_sql(70)
+    with RunningJob(tmp_path) as job:
+        job.wait_for_checkpoints(2)
+        job.stop()
+    write_sql(50)
+    arguments = ["run", "job.sql", "--allow-changes"]
+    message = run_lockstep(tmp_path, *arguments, expected_status=REFUSED_STATUS, timeout=60).stderr
+    assert f"from the event time {format_time(30)}" in message
+    write_sql(60)
+    produce_events(driver, topic, [*PAIRED_EVENTS[90:], (200, 0)])
+    with RunningJob(tmp_path, "--allow-changes") as job:
+        job.wait_until(lambda: make_row(60, 70, 2, 10) in read_file_rows(tmp_path), "the first window")
 
 
 def test_verify_gives_no_verdict_on_the_windows_of_a_late_start(write_cutover, driver, topic, tmp_path):
