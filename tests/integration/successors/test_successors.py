@@ -309,3 +309,14 @@ def test_a_trial_never_writes_the_empty_sink_of_its_predecessor(kafka, driver, t
     assert "name that job as the predecessor" in read_refusal(tmp_path, *second_options)
     run_until_window(tmp_path, format_job(topic), "totals", 10)
     assert_whole_windows(tmp_path, "totals", [0, 10])
+
+
+def test_a_backfill_does_not_rewind_the_group(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    run_lockstep(write_job(tmp_path, source | BOUNDED), "run", "job.sql")
+    (tmp_path / "overrides.jsonl").write_text(run_lockstep(tmp_path, "audit", "job.sql", "--overrides").stdout)
+    end = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:2"}
+    backfill = write_job(tmp_path / "backfill", source | end)
+    run_lockstep(backfill, "run", "job.sql", "--overrides", "../overrides.jsonl")
+    assert read_file_ids(backfill) == [0, 1]
+    assert describe_group(kafka, topic) == {0: (10, 0)}
