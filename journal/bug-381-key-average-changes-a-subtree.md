@@ -19,3 +19,5 @@ state's name differs too; `subtree_signature` was not examined. A fix must also 
 check nodes only if the job has that name and not the other. It then leaves them out of its node indexes for the rest of the job, and still runs their checks.
 
 **Rejected.** Compiling such a query without `ReplaceKeyAverages`. It needs no change of the operator, but a sum that wraps would give a wrong row instead of an error.
+
+**Not examined.** The signatures of 0.1.0 skip check nodes, but its migration assigns the name that has them. From the code, such a subtree would be restored with shifted node indexes. No store of that release with one was recorded.

@@ -14,3 +14,8 @@ resumed, but 11 no longer did, such as a SUM of IF beside STDDEV_POP below a sec
 
 **The refusal** now names the rewrite. Of 72 jobs that 0.2.0 finished, with 6 summands, 6 neighbouring aggregates and 2 shapes, 8 are refused, all under ROLLUP. The TRY_CAST must have
 exactly the summand's type: for `TRUNCATE(DECIMAL(19, 4), 2)` only DECIMAL(18, 2) kept the state, so the manual gives that example.
+With that type, the rewrites resume all 8.
+
+**Second attempt, which needs stored plans.** Admission compiles the job again with the restriction of the first attempt, and takes that plan for a query only if the checkpoint has its
+fingerprint. So no job that resumes can stop resuming. On a prototype of stored plans, the 3 refused jobs with IF resumed unchanged, the 5 with TRUNCATE still needed the rewrite, and the other 64
+were unaffected. All were finished jobs, so no open window was restored. Without a stored plan, each node would compile the other form, so it is not merged.
