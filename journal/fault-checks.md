@@ -238,3 +238,27 @@ none of them confirmed:
 | The restored checkpoint's output is retained until every sink has published it, while the fourth checkpoint of a recovery can follow the first by 1.5 s (run 9). One slow takeover of a sink then retains every node's parts past the limit. | Open |
 
 Each delays a deletion, and none loses data.
+
+## Node and broker faults after the new Kafka writers
+
+Vireo ran at 3,000 events per second on 5 nodes, 3 brokers and MinIO, all on one shared machine of 32 cores. Leaders and followers were killed, paused and removed, nodes joined, and
+brokers were killed or stopped and then restarted. About 60% of the kills, pauses, stops and joins were timed to follow a manifest within 300 ms. The reference computed all 40 sinks.
+Broker faults have `"is_outage": false`, so their limit is 11 s. A restart counts as a fault.
+
+| Seed | Commit | Job | `broker.session.timeout.ms` | Load average | Faults | Rows | `input_rate` | `recovery_time` | `overrides` |
+|---|---|---|---|---|---|---|---|---|---|
+| 880602584 | b5df26dc | Bounded, 720 s | 3,000 | 64 to 100 | 28 | 124,999 | 5.4 s | 1 report | 64 of 459 |
+| 986909522 | b5df26dc | Idle timeout of 1 s, 600 s | 9,000 | 46 to 98 | 23 | 99,359 | 10.0 s | 12 reports | 39 of 1,524 |
+| 468097383 | ebcbed40 | Bounded, 330 s | 3,000 | 24 to 49 | 11 | 62,111 | Passed | Passed | 6 of 163 |
+| 38125568 | ebcbed40 | Bounded, 330 s | 9,000 | 34 to 48 | 12 | 62,241 | 11.3 s | 2 reports | 4 of 244 |
+
+No run passed all three of those checks. Every other check passed in every run, and each output partition was in window order.
+
+- **`input_rate`** measures the producer. Its greatest lag followed a broker's kill. Kafka moved the leaders after 2.9 to 3.3 s in the first run, and after 8.1 to 8.4 s in the second.
+- **`recovery_time`** in bounded jobs failed only after a broker's kill; node faults took at most 5.1 s. In the first run, the next regular checkpoint came after 9.9 s and took 1.3 s to publish.
+  With an idle timeout, 4 reports followed a kill of a broker. In the other 8, a sparse partition was at or behind the watermark, and it cannot become idle while producers may retry. Three of those 8 were node faults, with up to 21.7 s.
+- **`overrides`** reported only raised clocks. In the first two runs, 98 to 256 of the 256 partitions had no append from 1.1 s to 0.3 s before each reported step, so the input had really stalled. The inspected reports, one for each step, show two gaps in the record:
+  1. Lockstep takes 1 s without an answer for an outage, but the recorder notes only requests that fail, and their timeout is 2 s. The last run also counted answers that took 1 s, and had no such report.
+  2. A pause ends, in the record, at the last sample that found the record unreadable. That is up to 100 ms early. The 4 reports of the last run exceed the limit by 16 ms.
+
+Both corrections make the check accept more, so they need an independent review, and the checker has neither.

@@ -26,7 +26,7 @@ class Row(NamedTuple):
 
 
 class Marker(NamedTuple):
-    """A completeness marker, with the high watermarks that its topic's partitions had just after it was received."""
+    """A completeness marker. Each end offset is the lesser of its own and the high watermark after its receipt."""
 
     receive_time: int
     end_offsets: list[int]
@@ -52,7 +52,7 @@ class InputPartition:
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
     # By offset, of the records in `gaps` and of those that an override names.
     append_times: dict[int, int] = dataclasses.field(default_factory=dict)
-    outage_times: list[int] = dataclasses.field(default_factory=list)  # Of the samples that no leader answered.
+    outage_times: list[int] = dataclasses.field(default_factory=list)  # Of the samples without an answer within 1 s.
     record_count: int = 0
     last_append_time: int = 0
     checksum: int = 0
@@ -175,8 +175,10 @@ def parse_row(line: str) -> Row:
 
 
 def parse_marker(line: str) -> Marker:
-    receive_time, end_offsets, value = line.split(" ", 2)
-    return Marker(int(receive_time), [int(end) for end in end_offsets.split(",")], json.loads(value)["watermark"])
+    receive_time, high_watermarks, value = line.split(" ", 2)
+    fields = json.loads(value)
+    offset_pairs = zip(fields["end_offsets"], map(int, high_watermarks.split(",")), strict=True)
+    return Marker(int(receive_time), [min(pair) for pair in offset_pairs], fields["watermark"])
 
 
 def load_sink(directory: Path, name: str) -> SinkRecord:
