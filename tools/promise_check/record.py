@@ -52,7 +52,7 @@ class InputPartition:
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
     # By offset, of the records in `gaps` and of those that an override names.
     append_times: dict[int, int] = dataclasses.field(default_factory=dict)
-    outage_times: list[int] = dataclasses.field(default_factory=list)  # Of the samples without an answer within 1 s.
+    outage_times: list[int] = dataclasses.field(default_factory=list)  # Of the samples that no leader answered.
     record_count: int = 0
     last_append_time: int = 0
     checksum: int = 0
