@@ -33,6 +33,7 @@ struct ExpectedRows {
   std::string payload_prefix;
   std::vector<bool> is_required;  // For each row: it must be visible.
   std::vector<bool> is_saved;     // For each row: it must be visible or await its publication.
+  int64_t override_dependent_result_count = 0;
 };
 
 struct SinkRows {
@@ -388,6 +389,7 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
   for (const auto& [query_index, query] : result.queries) {
     expected.at(query_index).is_required = query.is_complete_row;
     expected.at(query_index).is_saved = query.is_saved_row;
+    expected.at(query_index).override_dependent_result_count = query.override_dependent_result_count;
   }
 }
 
@@ -432,17 +434,19 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   sink.result.unexpected_row_count = unexpected.left_only_count;
   sink.result.missing_examples = RemoveSeparators(std::move(missing.examples));
   sink.result.unexpected_examples = RemoveSeparators(std::move(unexpected.examples));
+  for (const int query_index : sink.query_indexes)
+    sink.result.override_dependent_result_count += expected.at(query_index).override_dependent_result_count;
 }
 
 // Returns why the comparison of `sink` allows no verdict, or an empty string.
 std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, const SinkRows& sink, int table_index,
                                 const VerificationOptions& options) {
   if (!sink.result.HasDifferingRows()) {
-    if (options.trusts_overrides || sink.result.override_dependent_records.empty()) return "";
+    if (options.trusts_overrides || sink.result.CountOverrideDependentRows() == 0) return "";
     return fmt::format(
         "{} late records depend on overrides, whose timing cannot be recomputed. Review 'lockstep audit --overrides' "
         "and '--records', and then omit --strict",
-        sink.result.override_dependent_records.size());
+        sink.result.CountOverrideDependentRows());
   }
   if (const proto::JobReference& successor = job.record.successor(); successor.inherits_state()) {
     return fmt::format(

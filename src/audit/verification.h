@@ -54,10 +54,14 @@ struct SinkVerification {
   std::vector<OutputGap> gaps;  // Their rows are not required.
   // The partition id and position of each late record with LateRecord::depends_on_override.
   std::set<std::pair<int64_t, int64_t>> override_dependent_records;
+  size_t override_dependent_result_count = 0;  // See ReferenceQueryResult.
   // If not empty: the fact that the input, the store or the sink lacks for a verdict, and the way forward. It may be
   // set before or after the comparison. Differing rows are then no finding.
   std::string undecided_reason;
 
+  size_t CountOverrideDependentRows() const {
+    return override_dependent_records.size() + override_dependent_result_count;
+  }
   bool IsUndecided() const { return !undecided_reason.empty(); }
   bool IsCompared() const { return coverage == SinkCoverage::kCompared && !IsUndecided(); }
   bool HasUnverifiedRows() const { return !IsCompared() && coverage != SinkCoverage::kKeepsNoRows; }

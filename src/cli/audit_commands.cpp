@@ -69,10 +69,14 @@ const char* DescribeResult(const SinkVerification& sink) {
 
 std::string DescribeOverrides(const Verification& verification) {
   std::set<std::pair<int64_t, int64_t>> records;
-  for (const SinkVerification& sink : verification.sinks)
+  size_t row_count = 0;
+  for (const SinkVerification& sink : verification.sinks) {
     records.insert(sink.override_dependent_records.begin(), sink.override_dependent_records.end());
+    row_count += sink.override_dependent_result_count;
+  }
+  row_count += records.size();
   return fmt::format("{} overrides{}", verification.override_count,
-                     records.empty() ? "" : fmt::format(", on which {} late records depend", records.size()));
+                     row_count == 0 ? "" : fmt::format(", on which {} late records depend", row_count));
 }
 
 void RunVerifyCommand(const VerifyArguments& arguments) {
@@ -109,9 +113,9 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     row_count += sink.committed_row_count;
     if (sink.HasDifferingRows()) PrintDifferingRows(sink);
     if (sink.IsUndecided()) fmt::print("{}: cannot decide: {}\n", sink.sink_name, sink.undecided_reason);
-    if (sink.IsCompared() && !sink.override_dependent_records.empty()) {
+    if (sink.IsCompared() && sink.CountOverrideDependentRows() != 0) {
       fmt::print("{}: {} late records depend on overrides, whose timing cannot be recomputed\n", sink.sink_name,
-                 sink.override_dependent_records.size());
+                 sink.CountOverrideDependentRows());
     }
     PrintGaps(sink);
   }

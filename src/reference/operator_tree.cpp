@@ -33,6 +33,7 @@ class OperatorTree::NodeCollector final : public RowCollector {
   }
 
   void ReportLateRow(Lateness lateness) override {
+    tree_.is_late_by_skipping_ = tree_.nodes_[node_index_].input_watermark > tree_.GetLeastInputWatermark(node_index_);
     processes_result_ ? output_.ReportLateResult(lateness) : output_.ReportLateRow(lateness);
   }
 
@@ -106,12 +107,13 @@ void OperatorTree::EmitWatermark(int node_index, int64_t watermark, RowCollector
   Node& node = nodes_[node_index];
   if (watermark <= node.output_watermark) return;
   node.output_watermark = watermark;
-  if (node.parent_index < 0) return;
+  if (node.parent_index >= 0) RaiseInputWatermark(node.parent_index, GetLeastInputWatermark(node.parent_index), output);
+}
 
-  const Node& parent = nodes_[node.parent_index];
+int64_t OperatorTree::GetLeastInputWatermark(int node_index) const {
   int64_t minimum = kMaxWatermark;
-  for (const int child_index : parent.child_indexes) minimum = std::min(minimum, nodes_[child_index].output_watermark);
-  RaiseInputWatermark(node.parent_index, minimum, output);
+  for (const int index : nodes_[node_index].child_indexes) minimum = std::min(minimum, nodes_[index].output_watermark);
+  return minimum;
 }
 
 void OperatorTree::RaiseInputWatermark(int node_index, int64_t watermark, RowCollector& output) {

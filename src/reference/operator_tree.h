@@ -42,6 +42,9 @@ class OperatorTree {
   // greatest. `is_leaf_idle` is by leaf index. ExportState does not cover the effect.
   void SkipIdleInputs(int leaf_index, const std::vector<bool>& is_leaf_idle, RowCollector& output);
 
+  // Whether the operator that reported the last late row was ahead of an input, which only SkipIdleInputs can cause.
+  bool is_late_by_skipping() const { return is_late_by_skipping_; }
+
   // The watermark that follows the rows that the root has emitted.
   int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
 
@@ -77,6 +80,7 @@ class OperatorTree {
   void EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output);
   void EmitWatermark(int node_index, int64_t watermark, RowCollector& output);
   std::vector<int> ListStatefulAncestors(int leaf_index) const;  // Their node indexes, the nearest first.
+  int64_t GetLeastInputWatermark(int node_index) const;
   void RaiseInputWatermark(int node_index, int64_t watermark, RowCollector& output);
   // Handles one subtree, and returns the status of its topmost leaves and stateful nodes.
   std::vector<InputStatus> SkipIdleInputsOfSubtree(int node_index, const std::vector<bool>& is_leaf_idle,
@@ -86,6 +90,7 @@ class OperatorTree {
   std::vector<Node> nodes_;  // In pre-order, so the root is first.
   std::vector<LogicalNodePtr> leaves_;
   std::vector<int> leaf_node_indexes_;
+  bool is_late_by_skipping_ = false;
 };
 
 }  // namespace lockstep

@@ -69,8 +69,8 @@ class QueryRunner final : public RowCollector {
 
   void ReportLateRow(Lateness lateness) override {
     if (options_.consume_late_record)
-      options_.consume_late_record(
-          {query_index_, current_record_.partition_id, current_record_.position, lateness, depends_on_override_});
+      options_.consume_late_record({query_index_, current_record_.partition_id, current_record_.position, lateness,
+                                    depends_on_override_ || tree_.is_late_by_skipping()});
     CountLateRow(lateness);
     result_.late_record_count += std::exchange(last_late_record_, current_record_) != current_record_ ? 1 : 0;
   }
@@ -78,6 +78,7 @@ class QueryRunner final : public RowCollector {
   void ReportLateResult(Lateness lateness) override {
     CountLateRow(lateness);
     if (lateness == Lateness::kDropped) ++result_.late_result_count;
+    if (tree_.is_late_by_skipping()) ++result_.override_dependent_result_count;
   }
 
   void ProcessRow(int leaf_index, Row row, const OrderKey& origin, bool has_advanced_watermark) {

@@ -24,7 +24,8 @@ struct LateRecord {
   int64_t partition_id = 0;
   int64_t position = 0;
   Lateness lateness = Lateness::kDropped;
-  // It met a watermark that the earlier records of its partition do not allow, which only an override can cause.
+  // It met a watermark that the earlier records of its partition do not allow, or an operator that had skipped an idle
+  // input. Only an override can cause either.
   bool depends_on_override = false;
 };
 
@@ -57,11 +58,12 @@ struct ReferenceQueryResult {
   // For each output row, if the query has an entry in `complete_watermarks`: whether the row is due at or before that.
   // It excludes the rows of a watermark that passes the entry.
   std::vector<bool> is_complete_row;
-  std::vector<bool> is_saved_row;     // Likewise for `saved_watermarks`.
-  int64_t late_row_count = 0;         // Drops.
-  int64_t partly_late_row_count = 0;  // Reports of Lateness::kPartial.
-  int64_t late_record_count = 0;      // Source rows that were reported at least once.
-  int64_t late_result_count = 0;      // Drops of rows that an earlier operator produced.
+  std::vector<bool> is_saved_row;               // Likewise for `saved_watermarks`.
+  int64_t late_row_count = 0;                   // Drops.
+  int64_t partly_late_row_count = 0;            // Reports of Lateness::kPartial.
+  int64_t late_record_count = 0;                // Source rows that were reported at least once.
+  int64_t late_result_count = 0;                // Drops of rows that an earlier operator produced.
+  int64_t override_dependent_result_count = 0;  // Reports of such rows by an operator that had skipped an idle input.
   int64_t skipped_result_count = 0;
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };

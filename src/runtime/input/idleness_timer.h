@@ -32,6 +32,9 @@ class IdlenessTimer {
   // begun. An idle partition must then become active.
   bool TakePastOutage() { return std::exchange(has_past_outage_, false); }
 
+  // Has the effect of such an outage, but does not restart the timeout.
+  void InterruptIdleness() { has_past_outage_ = true; }
+
   // Returns PartitionState::silence_ms. `is_in_outage` tells whether the partition is unavailable now.
   int64_t GetSavedSilenceMs(Duration now, bool is_in_outage) const;
 

@@ -56,6 +56,7 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
     return;
   }
   if (start.state.append) {
+    if (table.restarts_idleness) idleness_timer_.InterruptIdleness();
     append_buffer_ = std::make_unique<AppendOrderBuffer>(start.state, table, replayed_overrides_);
     buffer_ = append_buffer_.get();
     backlog_detector_.emplace(start.state.position, buffer_->watermark());

@@ -115,6 +115,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
           is_append_order_ ? FindTableProgress(restored_partitions, table_index) : nullptr) {
     last_cut_ = table.last_cut = progress->cut;
     table.is_idle = progress->is_idle;
+    table.restarts_idleness = progress->is_idle && !progress->propagates_idleness && table.makes_timing_decisions &&
+                              graph.plan().options.skippable_tables.contains(table_index);
     // The open step must end even if no record follows.
     if (last_cut_.rank != kMinWatermark && last_cut_ != kLastOrderKey) {
       table.clock_history.RecordClock(scheduler_.GetTime(), table.GetStartTime(last_cut_.rank));

@@ -38,6 +38,9 @@ struct TableScanState {
   // Only in append order.
   bool is_idle = false;  // At the end of the last step before `last_cut`.
   bool has_reported_ambiguous_backlog = false;
+  // The table was already idle when it gained an operator that skips it. Only the start of an idle period can record
+  // kPropagateIdleness, so its partitions become active for one step.
+  bool restarts_idleness = false;
   TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
   Duration clocks_time{};
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
