@@ -49,3 +49,23 @@ Rejected: failing every record with a surrogate in a compared column. A truncate
 
 Wrong guess: that a further scan column changes no fingerprint. It does below an UNNEST or a window function, whose fingerprints cover all input columns; one of 2,306 recorded jobs lost its state.
 There, below a stateful operator, no check is added. That is still open, as are REGEXP, whose engine needs valid UTF-8, GREATEST, and two variables above an UNNEST, where the check failed two recorded cases that are correct.
+
+## An unfinished attempt: one rule for every function
+
+The cause is the list of checked functions: an unlisted one is silently wrong. The attempt inverted it. For a record with a surrogate, every expression before the first exchange is
+evaluated again with U+E000 + i for U+D800 + i, which every kernel accepts, and the job fails if the results differ. Only functions that are known to read bytes, or to ignore the character, are exempt.
+Below state, a check moves down to the scan, where a checked function of an UNNEST element must fail for any surrogate.
+
+102 expressions ran in Flink on 6 records, in 5 plans: bare, below an aggregate, the same with a window bound, above an UNNEST, and both. One has no result from Flink, and Lockstep refuses two.
+
+| Of 2,970 results | Equal to Flink's | The job fails | Silently different |
+|---|---|---|---|
+| Without the rule | 2,446 | 99 | 425 |
+| Its first version | 2,072 | 812 | 86 |
+| Its second version | 2,340 | 630 | 0 |
+
+The 425 include functions that the known issue had not named: REPLACE, TRANSLATE and SPLIT_INDEX below state, HASH_CODE, ARRAY_CONTAINS and the JSON constructors.
+
+Wrong guesses of the first version: that RIGHT always reads bytes; that SPLIT, TRIM and POSITION read Java strings; and that results may be compared after replacing the surrogate, although a JSON sink
+writes its escape. Wrong guess of the second: that checks at the scan rename no state. `plans_test` reported a changed version 1 signature or state id for 10 recorded jobs, such as `seed_561`.
+`EqualsRowEvaluatorOnRandomExpressions` failed too, probably on the new internal functions. Neither was traced, so the rule is not in the product.

@@ -134,9 +134,11 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
                              const std::function<void(const Json& record)>& consume, size_t memory_limit) {
   RecordSorter sorter(memory_limit);
   uint64_t result_count = 0;
+  uint64_t listed_late_row_count = 0;  // Dropped or partly late.
   const auto add_lines = [&](std::string_view lines) {
     ForEachStagedLine(lines, [&](std::string_view line) {
       const Json record = Json::parse(line);
+      listed_late_row_count += record.value("drops", uint64_t{0}) + record.value("partial_count", uint64_t{0});
       // Equal results are different rows, so each gets a sort key of its own.
       const uint64_t position =
           record.contains("offset") ? MakePosition(record["offset"], record.at("row")) : result_count++;
@@ -165,11 +167,10 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
 
   std::map<int64_t, PartitionTotals> totals = CountPartitionRecords(job.manifest, plan.logical_plan);
   std::map<std::string, std::set<std::string>> sinks_by_table = FindSinksByTable(plan);
-  uint64_t drop_count = 0;
   bool has_expired_drops = false;  // Their number is unknown.
   ForEachMergedRecord(std::move(sorter), [&](Json& record) {
     const bool is_late = record["kind"] == "late";
-    drop_count += record.value("drops", uint64_t{0});
+    record.erase("partial_count");
     has_expired_drops |= is_late && record.contains("is_expired");
     if (record["sinks"].empty()) record["sinks"] = sinks_by_table[record["table"]];
     if (const auto partition = totals.find(GetPartitionId(plan.logical_plan, record)); partition != totals.end()) {
@@ -182,9 +183,11 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
   AuditTotals result;
   for (auto& [partition_id, partition] : totals) result.partitions.push_back(std::move(partition));
   const proto::JobStatistics& statistics = job.manifest.statistics();
-  const uint64_t late_row_count = std::accumulate(
-      statistics.late_row_counts().begin(), statistics.late_row_counts().end(), statistics.removed_late_row_count());
-  if (!has_expired_drops && late_row_count > drop_count) result.unlisted_late_row_count = late_row_count - drop_count;
+  const uint64_t late_row_count =
+      std::accumulate(statistics.late_row_counts().begin(), statistics.late_row_counts().end(),
+                      statistics.removed_late_row_count() + statistics.partly_late_row_count());
+  if (!has_expired_drops && late_row_count > listed_late_row_count)
+    result.unlisted_late_row_count = late_row_count - listed_late_row_count;
   return result;
 }
 

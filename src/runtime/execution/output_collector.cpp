@@ -108,8 +108,9 @@ std::string OutputCollector::FormatDrops(std::span<const LateReport> reports) co
   }
   std::string text = fmt::format(R"("drops":{},"sinks":)", query_indexes.size() - partial_indexes.size());
   text += FormatSinkNames(std::move(query_indexes));
-  if (!partial_indexes.empty()) (text += R"(,"partial_sinks":)") += FormatSinkNames(std::move(partial_indexes));
-  return text;
+  if (partial_indexes.empty()) return text;
+  return text + fmt::format(R"(,"partial_sinks":{},"partial_count":{})", FormatSinkNames(partial_indexes),
+                            partial_indexes.size());
 }
 
 // `query_indexes` is not empty.

@@ -1,4 +1,4 @@
-"""Values that ignore-parse-errors replaces by NULL are counted, and their records are listed."""
+"""Values that a format replaces by NULL are counted, and their records are listed."""
 
 import json
 
@@ -6,6 +6,7 @@ import pytest
 from event_jobs import FILE_SOURCE, read_audit, write_partitions
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, get_table_options, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 
 COLUMNS = "id INT, price DECIMAL(10, 2), sizes ARRAY<INT>"
@@ -54,3 +55,20 @@ def test_a_message_has_one_entry_for_its_key_and_value(kafka, driver, tmp_path):
     assert run_copy_job(tmp_path, source | {"value.fields-include": "EXCEPT_KEY"})[1]["nulled_values"] == 4
     entries = [(entry["kind"], entry.get("nulled_values")) for entry in read_audit(tmp_path, "--records")]
     assert entries == [("nulled", 2), ("partial", 2), ("malformed", None)]
+
+
+@mark_known_bug(432)
+@pytest.mark.parametrize("format_name", ["json", "csv", "avro"])
+def test_a_decimal_that_overflows_is_listed_without_ignore_parse_errors(tmp_path, format_name):
+    prices = [(1, 1), (1000, 1), (1, 1000), (1000, 1000)] * 50
+    lines = [json.dumps({"price": price, "prices": [element]}) for price, element in prices]
+    write_partitions(tmp_path / "writer/input", [lines])
+    columns = "price DECIMAL({0}, 1), prices ARRAY<DECIMAL({0}, 1)>"
+    sink = FILE_SINK | {"format": format_name}
+    write_job(tmp_path / "writer", FILE_SOURCE, sink, columns.format(9), columns.format(9))
+    run_lockstep(tmp_path / "writer", "run", "job.sql")
+    write_job(tmp_path, sink | {"path": "writer/output/results"}, FILE_SINK, columns.format(4), columns.format(4))
+    assert "200 invalid values were replaced by NULL" in run_lockstep(tmp_path, "run", "job.sql").stderr
+    entries = read_audit(tmp_path, "--records")
+    assert sorted(entry["nulled_values"] for entry in entries) == [1] * 100 + [2] * 50
+    assert all(entry["reason"].endswith("DECIMAL(4, 1)") for entry in entries)

@@ -1,9 +1,21 @@
 """The audit trail lists a record that lateness keeps from only some results."""
 
 import json
+import shutil
 
 import pytest
-from event_jobs import FILE_SOURCE, format_event, read_audit, verify_job, write_partitions, write_two_table_job
+from event_jobs import (
+    FILE_SOURCE,
+    ObservedJob,
+    format_event,
+    read_audit,
+    verify_job,
+    write_event_job,
+    write_partitions,
+    write_two_table_job,
+)
+from kafka_driver import Message
+from kafka_jobs import create_topic, get_table_options
 from lockstep_command import read_committed_rows, run_lockstep
 
 AGGREGATE = "SELECT window_end, k, COUNT(*), MAX(score) FROM TABLE({}) GROUP BY window_start, window_end, k"
@@ -72,3 +84,21 @@ def test_a_delayed_row_whose_version_is_still_valid_is_not_late(tmp_path):
     events = [(70, 1), (90, 1), (65, 1)]
     assert len(run_query(tmp_path, "temporal_join_row", events)) == 3
     assert read_audit(tmp_path, "--records") == []
+
+
+def test_partly_late_records_before_a_savepoint_leave_the_totals_undecided(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    write_event_job(tmp_path, get_table_options(kafka, topic) | {"scan.order": "watermark"}, QUERIES["hop"])
+
+    def compute_totals(seconds, event_count, *options):
+        driver.produce(topic, [Message(format_event(second)) for second in seconds])
+        with ObservedJob(tmp_path, *options) as job:
+            job.wait_for_input(event_count)
+            job.stop()
+        (totals,) = read_audit(tmp_path, "--json")
+        return totals["late"], totals.get("undecided")
+
+    assert compute_totals([31, 15], 2) == (1, None)
+    run_lockstep(tmp_path, "savepoint", "create", "savepoint")
+    shutil.rmtree(tmp_path / ".lockstep")
+    assert compute_totals([16], 3, "--from-savepoint", "savepoint") == (1, ["accepted", "late"])
