@@ -93,7 +93,7 @@ package: all
 	@tools/install_packages.sh package
 	cd $(BUILD_DIRECTORY) && cpack
 
-# clang-tidy needs the headers that the build generates. The sources in experiments/ compile only at earlier commits.
+# clang-tidy needs the headers that the build generates. The build does not cover the sources in experiments/.
 lint: all
 	@tools/install_packages.sh lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
