@@ -3,7 +3,8 @@
 Every node compiles the SQL again and must reproduce the saved hashes, so a change of the planner, or of an error text that is a
 literal in the plan, can orphan state. A table's id is its position, so declarations cannot move.
 
-The implementation is on the branch `plan`. It was not merged when this entry was written.
+The implementation is `experiments/unfinished/stored-plan.patch`. It is not merged: it would fix a stored format that no recorded definition
+guards yet, the manual does not describe it, and two edits lose open windows with it (bug 439, under "What remains").
 
 ## Design
 
@@ -31,6 +32,8 @@ The implementation is on the branch `plan`. It was not merged when this entry wa
 
 ## What remains
 
+- Bug 439: if two sinks swap names, or the first declaration of a redeclared name is removed, unedited queries are replaced.
+- The manual and the changelog. The tests for secrets in the store must also decompress the plan.
 - `QueryId`, records by query id, and one `JobEdit`.
 - A test that changes the planner under a running job, and a recorded definition.
 - A hint on a source still declares another table, and a source cannot be renamed.
