@@ -20,6 +20,7 @@ from event_jobs import (
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, get_table_options
 from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, read_committed_rows, run_lockstep
+from recorded_savepoints import confirm_options
 from vireo_workload import WORKLOAD_DIRECTORY, check_vireo_output
 
 VIREO_SQL = (WORKLOAD_DIRECTORY / "job.sql").read_text()
@@ -168,6 +169,8 @@ def test_inspect_reports_a_corrupt_block(directory):
 def test_a_savepoint_of_each_format_version_still_restores(fixture_directory, tmp_path):
     """Each directory has a job, its savepoint and the output before it. Once released, it must never be regenerated."""
     directory = shutil.copytree(fixture_directory, tmp_path / "restored")
+    if fixture_directory.name == "version-1":
+        confirm_options(directory)
     run_lockstep(directory, "run", "job.sql", "--from-savepoint", "savepoint", "--nodes", 2, "--parallelism", 2)
     run_lockstep(directory, "reference", "job.sql", "--output-directory", "expected")
     assert read_committed_rows(directory / "output") == read_committed_rows(directory / "expected")
