@@ -283,11 +283,15 @@ void AttemptRunner::ReportFailure(std::exception_ptr error) {
   try {
     std::rethrow_exception(error);
   } catch (const RecordError& cause) {
-    scope_.Post([this, cause] {
-      scope_.RunBlocking(
-          [cause, plan = compiled_plan_.plan, tables = tables_] { ThrowLocatedError(cause, *plan, tables); }, [] {},
-          [this](const proto::Failure& failure) { Fail(failure); });
-    });
+    // Copies of an exception share their message through a reference count that ThreadSanitizer cannot see.
+    scope_.Post(
+        [this, partition_id = cause.partition_id(), offset = cause.offset(), message = std::string(cause.what())] {
+          scope_.RunBlocking(
+              [=, plan = compiled_plan_.plan, tables = tables_] {
+                ThrowLocatedError(RecordError(partition_id, offset, message), *plan, tables);
+              },
+              [] {}, [this](const proto::Failure& failure) { Fail(failure); });
+        });
   } catch (...) {
     scope_.Post([this, failure = DescribeFailure(error)] { Fail(failure); });
   }
