@@ -11,8 +11,8 @@ namespace lockstep {
 namespace {
 
 template <typename Message>
-bool OverlapsKeyGroups(const Message& message, KeyGroupRange key_groups) {
-  return message.key_group_begin() < key_groups.end && key_groups.begin < message.key_group_end();
+KeyGroupRange GetKeyGroups(const Message& message) {
+  return {message.key_group_begin(), message.key_group_end()};
 }
 
 AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
@@ -102,7 +102,7 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
 
 ShardState<BlockLoader> DecodeShard(const std::shared_ptr<ObjectStore>& store, const proto::Shard& shard) {
   ShardState<BlockLoader> state{.state_id = shard.state_id(),
-                                .key_groups = {shard.key_group_begin(), shard.key_group_end()},
+                                .key_groups = GetKeyGroups(shard),
                                 .watermark = shard.watermark(),
                                 .has_due_work = shard.has_due_work()};
   for (const proto::Extent& block : shard.blocks()) {
@@ -130,17 +130,38 @@ proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& r
 }
 
 RestoredState LoadRestoredState(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-                                KeyGroupRange key_groups) {
+                                std::span<const KeyGroupRange> key_groups) {
+  const auto is_needed = [&](KeyGroupRange stored) {
+    return std::ranges::any_of(key_groups, std::bind_front(&KeyGroupRange::Overlaps, stored));
+  };
+  // The range of a part also includes the gaps between the ranges of its writer.
+  std::set<uint32_t> writer_indexes;
+  if (manifest.has_placement()) {
+    const KeyGroupMap writers = DecodeKeyGroupMap(manifest.placement());
+    for (const auto& [range, node_index] : writers.entries()) {
+      if (is_needed(range)) writer_indexes.insert(node_index);
+    }
+  }
   RestoredState state{.checkpoint_id = manifest.checkpoint_id()};
   for (const auto& progress : manifest.progress()) state.partitions.push_back(DecodePartitionState(progress));
   for (const proto::PartReference& part : manifest.parts()) {
-    if (!OverlapsKeyGroups(part, key_groups)) continue;
+    if (manifest.has_placement() ? !writer_indexes.contains(part.shard_index()) : !is_needed(GetKeyGroups(part)))
+      continue;
     const proto::PartIndex index = ReadPartIndex(*store, part);
     for (const proto::Shard& shard : index.shards()) {
-      if (OverlapsKeyGroups(shard, key_groups)) state.shards.push_back(DecodeShard(store, shard));
+      if (is_needed(GetKeyGroups(shard))) state.shards.push_back(DecodeShard(store, shard));
     }
   }
   return state;
+}
+
+KeyGroupMap DecodeKeyGroupMap(const proto::Placement& placement) {
+  std::vector<KeyGroupMap::Entry> entries;
+  for (const proto::Placement::Range& range : placement.ranges()) {
+    const uint32_t begin = entries.empty() ? 0 : entries.back().key_groups.end;
+    entries.push_back({{begin, range.key_group_end()}, static_cast<int>(range.node_index())});
+  }
+  return KeyGroupMap(entries);
 }
 
 proto::PartitionProgress EncodePartitionState(const PartitionState& state) {

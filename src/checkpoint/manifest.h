@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "runtime/exchange/key_group_map.h"
 #include "runtime/snapshot.h"
 #include "store/object_store.h"
 
@@ -26,7 +28,9 @@ proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& r
 
 // Reads the indexes of the parts that overlap `key_groups`. Blocks are read when their loaders are called.
 RestoredState LoadRestoredState(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-                                KeyGroupRange key_groups);
+                                std::span<const KeyGroupRange> key_groups);
+
+KeyGroupMap DecodeKeyGroupMap(const proto::Placement& placement);
 
 proto::PartitionProgress EncodePartitionState(const PartitionState& state);
 

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "runtime/spill/block_entry.h"
@@ -47,7 +48,7 @@ void AddMigratedStates(const std::shared_ptr<ObjectStore>& store, const proto::M
   for (const auto& [former_id, steps] : steps_by_former_id) {
     const auto is_migrated = [&](const auto& shard) { return steps.contains(GetBaseStateId(shard.state_id)); };
     if (std::ranges::any_of(state.shards, is_migrated)) continue;
-    const RestoredState former_state = LoadRestoredState(store, manifest, GetSingleKeyGroup(former_id));
+    const RestoredState former_state = LoadRestoredState(store, manifest, std::array{GetSingleKeyGroup(former_id)});
     for (const ShardState<BlockLoader>& shard : former_state.shards) {
       if (shard.state_id != former_id) continue;
       for (const auto& [state_id, step] : steps) state.shards.push_back(ConvertShard(shard, *step));

@@ -11,6 +11,7 @@
 #include "common/environment.h"
 #include "physical/physical_plan.h"
 #include "runtime/engine_metrics.h"
+#include "runtime/exchange/key_group_map.h"
 #include "runtime/output_segment.h"
 #include "runtime/snapshot.h"
 
@@ -23,7 +24,7 @@ struct AssignedPartition {
 
 // How one attempt of a job is spread over its nodes. It is the same on all of them. Node 0 issues the cuts.
 struct Assignment {
-  std::vector<KeyGroupRange> key_groups;  // By node index. The ranges are consecutive and cover every key group.
+  KeyGroupMap key_groups{1};
   std::map<int, std::vector<AssignedPartition>> partitions;  // By table index, then by partition index.
   std::set<uint32_t> separate_scopes;                        // See PlannerOptions.
   std::set<int> propagating_tables;  // The indexes of those with TableProgress::propagates_idleness.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -17,7 +18,14 @@ struct KeyGroupRange {
   uint32_t begin = 0;
   uint32_t end = kKeyGroupCount;
 
+  uint32_t size() const { return end - begin; }
   bool Contains(uint32_t key_group) const { return key_group >= begin && key_group < end; }
+  bool Contains(KeyGroupRange other) const { return other.begin >= begin && other.end <= end; }
+  bool Overlaps(KeyGroupRange other) const { return other.begin < end && begin < other.end; }
+  // `other` must overlap this range.
+  KeyGroupRange Intersect(KeyGroupRange other) const {
+    return {std::max(begin, other.begin), std::min(end, other.end)};
+  }
   bool operator==(const KeyGroupRange& other) const = default;
 };
 

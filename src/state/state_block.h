@@ -2,11 +2,26 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "types/batch.h"
 
 namespace lockstep {
+
+// Immutable bytes that the runtime stores without interpreting them. It uploads an object once, and keeps it for as
+// long as each successive snapshot names the same instance. The upload holds it in memory, so it should not exceed
+// about 16 MiB. Thread-safe.
+class StateObject {
+ public:
+  virtual ~StateObject() = default;
+
+  virtual uint64_t size() const = 0;
+
+  // Blocks, and throws TransientError or JobError. A restored object reads the store without verifying a checksum, and
+  // must not be read after a snapshot that does not name it.
+  virtual std::string ReadRange(uint64_t offset, uint64_t size) const = 0;
+};
 
 // An immutable part of an operator's state, and the unit of incremental checkpoints and of spilling.
 struct StateBlock {
@@ -15,6 +30,10 @@ struct StateBlock {
   // The leading columns are the key by which the operator's input is distributed, so that the runtime can divide the
   // rows by key group. It must not point to memory that the operator later changes. Up to about 65,536 rows.
   Batch rows;
+  // Optional. Every restored shard receives it whole, and naming the restored instance in a snapshot uploads nothing.
+  std::shared_ptr<const StateObject> object;
+  // Of a restored block: the argument for StateWriter::ReuseRestored, or 0. Whoever changes the content must reset it.
+  uint64_t restored_id = 0;
 };
 
 // Receives a snapshot: a sequence of blocks, each with an id that is unique within the operator instance.
@@ -25,6 +44,9 @@ class StateWriter {
   // Adds the block with this id from the instance's previous snapshot. Returns false if that is not possible, as after
   // a restore or when stored blocks are being compacted; the caller then writes the content with Add.
   virtual bool Reuse(uint64_t block_id) = 0;
+
+  // Like Reuse, for a block that the instance has restored, and has named in every snapshot since.
+  virtual bool ReuseRestored(uint64_t /*restored_id*/) { return false; }
 
   // A block whose content differs from the previous snapshot's may keep its id.
   virtual void Add(uint64_t block_id, StateBlock block) = 0;

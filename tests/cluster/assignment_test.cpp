@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "cluster/jobs/key_group_placement.h"
 #include "runtime/exchange/node_groups.h"
 
 namespace lockstep {
@@ -15,7 +17,7 @@ TEST(AssignmentTest, BalancesSkewedPartitionsByNodeWeight) {
   for (size_t index = 0; index < partition_weights.size(); ++index) partition_weights[index] = 1.0 / (index + 1);
   const std::vector<double> node_weights = {1, 2, 1};
   std::vector<double> node_loads(node_weights.size());
-  const std::vector<uint32_t> node_indexes = AssignPartitions(partition_weights, node_weights, node_loads);
+  const std::vector<uint32_t> node_indexes = AssignPartitions(partition_weights, {}, node_weights, node_loads);
 
   std::vector<double> loads(node_weights.size());
   for (size_t index = 0; index < node_indexes.size(); ++index) loads[node_indexes[index]] += partition_weights[index];
@@ -23,14 +25,24 @@ TEST(AssignmentTest, BalancesSkewedPartitionsByNodeWeight) {
   EXPECT_NEAR(loads[2] / loads[0], 1, 0.01);
 }
 
-TEST(AssignmentTest, GivesEveryNodeKeyGroups) {
-  std::vector<double> node_weights(1000, 1e-3);
-  node_weights[500] = 1e6;
-  const std::vector<uint32_t> ends = AssignKeyGroups(node_weights);
-  EXPECT_GT(ends.front(), 0U);
-  EXPECT_EQ(std::ranges::adjacent_find(ends, std::greater_equal()), ends.end());
-  EXPECT_EQ(ends.back(), kKeyGroupCount);
-  EXPECT_GT(ends[500] - ends[499], kKeyGroupCount - 1010);
+TEST(AssignmentTest, MovesOnlyThePartitionsOfALostNodeAndThoseForANewOne) {
+  std::vector<double> partition_weights(256);
+  for (size_t index = 0; index < partition_weights.size(); ++index) partition_weights[index] = 1.0 / (index + 10);
+  const auto assign_partitions = [&](const std::vector<int>& previous_nodes, size_t node_count) {
+    std::vector<double> loads(node_count);
+    const auto nodes = AssignPartitions(partition_weights, previous_nodes, std::vector(node_count, 1.0), loads);
+    EXPECT_LT(std::ranges::max(loads) * node_count, 1.04 * std::reduce(loads.begin(), loads.end()));
+    return std::vector<int>(nodes.begin(), nodes.end());
+  };
+  std::vector<int> first_nodes = assign_partitions({}, 5);
+  EXPECT_EQ(assign_partitions(first_nodes, 5), first_nodes);
+  std::ranges::replace(first_nodes, 4, kLostNode);
+  const std::vector<int> second_nodes = assign_partitions(first_nodes, 4);
+  const std::vector<int> third_nodes = assign_partitions(second_nodes, 5);
+  for (size_t index = 0; index < partition_weights.size(); ++index) {
+    EXPECT_TRUE(second_nodes[index] == first_nodes[index] || first_nodes[index] == kLostNode) << index;
+    EXPECT_TRUE(third_nodes[index] == second_nodes[index] || third_nodes[index] == 4) << index;
+  }
 }
 
 TEST(ControlTreeTest, HasTwoLevelsAndSquareRootFanOut) {

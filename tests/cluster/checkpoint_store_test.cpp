@@ -79,8 +79,8 @@ TEST_F(CheckpointStoreTest, ReusedBlocksSurviveCollection) {
 
   proto::Manifest manifest;
   *manifest.add_parts() = part.reference;
-  EXPECT_TRUE(LoadRestoredState(store, manifest, {200, 300}).shards.empty());
-  const RestoredState state = LoadRestoredState(store, manifest, {199, 300});
+  EXPECT_TRUE(LoadRestoredState(store, manifest, {{{200, 300}}}).shards.empty());
+  const RestoredState state = LoadRestoredState(store, manifest, {{{199, 300}}});
   ASSERT_EQ(state.shards.size(), 1U);
   ASSERT_EQ(state.shards[0].blocks.size(), 2U);
   EXPECT_EQ(state.shards[0].blocks[0](), std::string(1000, 'b'));

@@ -52,7 +52,7 @@ class EngineCluster {
     const std::vector<PartitionInfo> partitions = connectors.sources.at(0)->ListPartitions({});
     const auto plan = std::make_shared<PhysicalPlan>(CreatePhysicalPlan(std::move(logical_plan), connectors, {}));
     for (int node = 0; node < node_count; ++node) {
-      Assignment assignment{DivideKeyGroups({}, node_count)};
+      Assignment assignment{KeyGroupMap(node_count)};
       for (int index = 0; index < std::ssize(partitions); ++index) {
         const int owner = index % node_count;
         assignment.partitions[0].push_back({owner == node ? partitions[index] : PartitionInfo{}, owner});

@@ -93,7 +93,7 @@ TEST_F(FlowControlTest, ShardsSplitWhileRowsForTheOldOnesAreInFlight) {
 TEST(EpochProgressTest, AnOperatorWaitsOnlyForItsOwnProducersOnEveryNode) {
   LogicalPlan logical_plan = CompileJob(kJob);
   const JobConnectors connectors = CreateConnectors(logical_plan, ".");
-  const Topology topology(DivideKeyGroups({}, 2), 0, 17);
+  const Topology topology(KeyGroupMap(2), 0, 17);
   const DataflowGraph graph(std::make_shared<PhysicalPlan>(CreatePhysicalPlan(std::move(logical_plan), connectors, {})),
                             topology);
   const int source_index = graph.source_indexes().at(0);
@@ -113,9 +113,19 @@ TEST(EpochProgressTest, AnOperatorWaitsOnlyForItsOwnProducersOnEveryNode) {
   EXPECT_THROW(progress.RecordProgress(exchanged, 90), JobError);
 }
 
+TEST(ShardMapTest, RequiresTheShardsOfAllRangesOfANode) {
+  const std::vector<KeyGroupMap::Entry> entries = {{{0, 10}, 1}, {{10, 30}, 0}, {{30, kKeyGroupCount}, 1}};
+  ShardMap shard_map(Topology(KeyGroupMap(entries), 0, 17), 1);
+  const std::vector<KeyGroupRange> ranges = {{0, 4}, {4, 10}, {30, kKeyGroupCount}};
+  shard_map.SetShards(0, 1, ranges);
+  EXPECT_EQ(shard_map.GetTargets(0).target_nodes, std::vector({1, 1, 0, 1}));
+  EXPECT_THROW(shard_map.SetShards(0, 1, std::span(ranges).first(2)), JobError);
+}
+
 TEST(ShardMapTest, ReplacesOnlyTheShardsOfOneOperatorOnOneNode) {
   const std::vector<KeyGroupRange> node_ranges = {{0, 10}, {10, 30}, {30, kKeyGroupCount}};
-  ShardMap shard_map(Topology(node_ranges, 0, 17), 2);
+  const std::vector<KeyGroupMap::Entry> entries = {{node_ranges[0], 0}, {node_ranges[1], 1}, {node_ranges[2], 2}};
+  ShardMap shard_map(Topology(KeyGroupMap(entries), 0, 17), 2);
   shard_map.SetShards(1, 1, DivideKeyGroups(node_ranges[1], 3));
   shard_map.SetShards(1, 1, DivideKeyGroups(node_ranges[1], 2));
   EXPECT_EQ(shard_map.GetTargets(0).target_ranges, node_ranges);

@@ -16,7 +16,7 @@ constexpr int kRowCount = 1600;
 
 class OperatorRingTest : public testing::TestWithParam<int> {
  protected:
-  OperatorRing MakeRing(int node) const { return {Topology(ranges_, node, 4), kOwnerKeyGroup}; }
+  OperatorRing MakeRing(int node) const { return {Topology(KeyGroupMap(GetParam()), node, 4), kOwnerKeyGroup}; }
 
   // Returns the watermarks that each member receives, in the order in which the state reaches them.
   std::vector<std::vector<int64_t>> ListTurns(WatermarkSpan span) const {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "runtime/epoch_messages.h"
-#include "runtime/exchange/key_group_splitter.h"
 
 namespace lockstep {
 namespace {
@@ -38,8 +37,8 @@ class PeerChannelsTest : public testing::Test {
     return epoch_count;
   }
 
-  const Topology sender_topology_{DivideKeyGroups({}, 3), 0, 17};
-  const Topology receiver_topology_{DivideKeyGroups({}, 3), 1, 17};
+  const Topology sender_topology_{KeyGroupMap(3), 0, 17};
+  const Topology receiver_topology_{KeyGroupMap(3), 1, 17};
   const FlowLimits limits_{.min_channel_bytes = 20, .max_channel_bytes = 2000, .channel_latency = 1s};
   Duration now_{};
   uint64_t epoch_count_ = 0;

@@ -4,12 +4,15 @@
 #include <numeric>
 
 #include "checkpoint/manifest.h"
+#include "cluster/jobs/key_group_placement.h"
 
 namespace lockstep {
 namespace {
 
 // Even an empty partition costs fetch requests, and may become busy.
 constexpr double kMinShareOfMeanWeight = 0.05;
+// Partitions stay on their nodes unless moving them would lower the greatest load by more than this share.
+constexpr double kLoadTolerance = 0.04;
 
 double SumWeights(const std::vector<double>& weights) { return std::accumulate(weights.begin(), weights.end(), 0.0); }
 
@@ -29,64 +32,113 @@ std::vector<double> EstimatePartitionWeights(const proto::Manifest& manifest, co
   return weights;
 }
 
-}  // namespace
+double ComputeFinishTime(const std::vector<double>& node_weights, const std::vector<double>& node_loads) {
+  return std::transform_reduce(node_loads.begin(), node_loads.end(), node_weights.begin(), 0.0, std::ranges::max,
+                               std::divides());
+}
 
-std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weights,
-                                       const std::vector<double>& node_weights, std::vector<double>& node_loads) {
+// A node keeps its heaviest partitions up to its share. Each of the others goes to the node that would finish first.
+std::vector<uint32_t> AssignGreedily(const std::vector<double>& partition_weights,
+                                     const std::vector<int>& previous_nodes, const std::vector<double>& node_weights,
+                                     double max_kept_time, std::vector<double>& node_loads) {
   std::vector<size_t> order(partition_weights.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](size_t index) { return partition_weights[index]; });
   std::vector<uint32_t> node_indexes(partition_weights.size());
+  const auto get_finish_time = [&](size_t partition, size_t node) {
+    return (node_loads[node] + partition_weights[partition]) / node_weights[node];
+  };
+  const auto assign_partition = [&](size_t partition, size_t node) {
+    node_indexes[partition] = node;
+    node_loads[node] += partition_weights[partition];
+  };
+  std::vector<size_t> moved_partitions;
   for (const size_t partition : order) {
-    const auto get_finish_time = [&](size_t node) {
-      return (node_loads[node] + partition_weights[partition]) / node_weights[node];
-    };
+    const int node = partition < previous_nodes.size() ? previous_nodes[partition] : kLostNode;
+    if (node != kLostNode && get_finish_time(partition, node) <= max_kept_time) {
+      assign_partition(partition, node);
+    } else {
+      moved_partitions.push_back(partition);
+    }
+  }
+  for (const size_t partition : moved_partitions) {
     // Ties go to the last node, so that the leader does not get the busiest partition.
     size_t best_node = node_weights.size() - 1;
     for (size_t node = best_node; node-- > 0;) {
-      if (get_finish_time(node) < get_finish_time(best_node)) best_node = node;
+      if (get_finish_time(partition, node) < get_finish_time(partition, best_node)) best_node = node;
     }
-    node_indexes[partition] = best_node;
-    node_loads[best_node] += partition_weights[partition];
+    assign_partition(partition, best_node);
   }
   return node_indexes;
 }
 
-std::vector<uint32_t> AssignKeyGroups(const std::vector<double>& node_weights) {
-  const double total_weight = SumWeights(node_weights);
-  const auto divisible_count = static_cast<double>(kKeyGroupCount - node_weights.size());
-  std::vector<uint32_t> ends;
-  double weight_sum = 0;
-  for (const double weight : node_weights) {
-    weight_sum += weight;
-    ends.push_back(ends.size() + 1 + static_cast<uint32_t>(divisible_count * weight_sum / total_weight));
+// Returns, by each node's index in `previous`, its index in `next` or kLostNode.
+std::vector<int> MapNodeIndexes(const proto::Placement& previous, const proto::Placement& next) {
+  std::vector<int> node_indexes;
+  for (const uint64_t node_id : previous.node_ids()) {
+    const auto found = std::ranges::find(next.node_ids(), node_id);
+    node_indexes.push_back(found == next.node_ids().end() ? kLostNode
+                                                          : static_cast<int>(found - next.node_ids().begin()));
   }
-  ends.back() = kKeyGroupCount;
-  return ends;
+  return node_indexes;
 }
 
-void AssignWork(const PhysicalPlan& plan, const proto::Manifest& manifest, const proto::View& view,
-                proto::StartAttempt& start) {
+}  // namespace
+
+std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weights,
+                                       const std::vector<int>& previous_nodes, const std::vector<double>& node_weights,
+                                       std::vector<double>& node_loads) {
+  std::vector<double> sticky_loads = node_loads;
+  std::vector<uint32_t> balanced_nodes = AssignGreedily(partition_weights, {}, node_weights, 0, node_loads);
+  const double balanced_time = ComputeFinishTime(node_weights, node_loads);
+  std::vector<uint32_t> sticky_nodes = AssignGreedily(partition_weights, previous_nodes, node_weights,
+                                                      balanced_time * (1 + kLoadTolerance / 4), sticky_loads);
+  if (ComputeFinishTime(node_weights, sticky_loads) > balanced_time * (1 + kLoadTolerance)) return balanced_nodes;
+  node_loads = std::move(sticky_loads);
+  return sticky_nodes;
+}
+
+proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                 const google::protobuf::RepeatedPtrField<proto::Member>& members) {
+  proto::Placement placement;
   std::vector<double> node_weights;
-  for (const proto::Member& member : view.members()) node_weights.push_back(member.weight());
-  for (const uint32_t end : AssignKeyGroups(node_weights)) start.add_key_group_ends(end);
+  for (const proto::Member& member : members) {
+    placement.add_node_ids(member.node_id());
+    node_weights.push_back(member.weight());
+  }
+  const proto::Placement& previous = manifest.placement();
+  const std::vector<int> new_node_indexes = MapNodeIndexes(previous, placement);
+
+  std::vector<KeyGroupMap::Entry> entries;
+  if (manifest.has_placement()) entries = DecodeKeyGroupMap(previous).entries();
+  for (KeyGroupMap::Entry& entry : entries) entry.node_index = new_node_indexes.at(entry.node_index);
+  const KeyGroupMap key_groups = PlaceKeyGroups(entries, node_weights);
+  for (const KeyGroupMap::Entry& entry : key_groups.entries()) {
+    proto::Placement::Range& range = *placement.add_ranges();
+    range.set_key_group_end(entry.key_groups.end);
+    range.set_node_index(entry.node_index);
+  }
 
   std::vector<double> node_loads(node_weights.size());
   for (const proto::TablePartitions& table : manifest.tables()) {
+    std::vector<int> previous_nodes;
+    for (const proto::Placement::Table& previous_table : previous.tables()) {
+      if (previous_table.table_index() != table.table_index()) continue;
+      for (const uint32_t index : previous_table.node_indexes()) previous_nodes.push_back(new_node_indexes.at(index));
+    }
     const bool is_bounded = plan.connectors.sources.at(table.table_index())->IsBounded();
-    const std::vector<uint32_t> node_indexes =
-        AssignPartitions(EstimatePartitionWeights(manifest, table, is_bounded), node_weights, node_loads);
-    proto::StartAttempt::Table& assigned = *start.add_tables();
+    const std::vector<uint32_t> node_indexes = AssignPartitions(EstimatePartitionWeights(manifest, table, is_bounded),
+                                                                previous_nodes, node_weights, node_loads);
+    proto::Placement::Table& assigned = *placement.add_tables();
     assigned.set_table_index(table.table_index());
     assigned.mutable_node_indexes()->Add(node_indexes.begin(), node_indexes.end());
   }
+  return placement;
 }
 
-Assignment DecodeAssignment(const proto::StartAttempt& start, const proto::Manifest& manifest) {
-  Assignment assignment;
-  uint32_t begin = 0;
-  for (const uint32_t end : start.key_group_ends()) assignment.key_groups.push_back({std::exchange(begin, end), end});
-  for (const proto::StartAttempt::Table& table : start.tables()) {
+Assignment DecodeAssignment(const proto::Placement& placement, const proto::Manifest& manifest) {
+  Assignment assignment{DecodeKeyGroupMap(placement)};
+  for (const proto::Placement::Table& table : placement.tables()) {
     std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index());
     LOCKSTEP_CHECK(std::ssize(partitions) == table.node_indexes_size(), "{} partitions have {} owners",
                    partitions.size(), table.node_indexes_size());

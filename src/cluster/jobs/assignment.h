@@ -7,18 +7,17 @@
 
 namespace lockstep {
 
-// Returns a node index for each partition, so that the nodes' loads are about proportional to `node_weights`.
+// Returns a node index for each partition, so that the nodes' loads are about proportional to `node_weights`. A
+// partition stays on its node in `previous_nodes`, which may be shorter or have kLostNode, if that has room for it.
 // `node_loads` holds the loads assigned so far, and is updated.
 std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weights,
-                                       const std::vector<double>& node_weights, std::vector<double>& node_loads);
+                                       const std::vector<int>& previous_nodes, const std::vector<double>& node_weights,
+                                       std::vector<double>& node_loads);
 
-// Returns the end of each node's range of key groups. No range is empty.
-std::vector<uint32_t> AssignKeyGroups(const std::vector<double>& node_weights);
+// Adapts the placement of `manifest` to `members`. Unbounded partitions are weighted by the rows that they have had.
+proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                 const google::protobuf::RepeatedPtrField<proto::Member>& members);
 
-// Sets the key groups and partitions of `start`. Unbounded partitions are weighted by the rows that they have had.
-void AssignWork(const PhysicalPlan& plan, const proto::Manifest& manifest, const proto::View& view,
-                proto::StartAttempt& start);
-
-Assignment DecodeAssignment(const proto::StartAttempt& start, const proto::Manifest& manifest);
+Assignment DecodeAssignment(const proto::Placement& placement, const proto::Manifest& manifest);
 
 }  // namespace lockstep

@@ -44,13 +44,13 @@ proto::CheckpointCommit DescribeCommit(const proto::Manifest& manifest, uint64_t
 
 }  // namespace
 
-AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, int node_count,
+AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, proto::Placement placement,
                                        CommandSender send_command, Callbacks callbacks)
     : context_(context),
       log_(log),
       job_(job),
       attempt_id_(GetRecord().attempt_id()),
-      node_count_(node_count),
+      placement_(std::move(placement)),
       is_restored_(IsRestored(GetRecord(), *job.manifest)),
       send_command_(std::move(send_command)),
       callbacks_(std::move(callbacks)),
@@ -59,7 +59,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
           [this](const proto::SinkCommits& receipts) { SendReceipts(receipts); },
           [this](const proto::Failure& failure) { ReportFailure(failure); }),
       tracker_(
-          context, job.plan, GetRecord(), node_count, job.manifest, [this] { CheckDrained(); },
+          context, job.plan, GetRecord(), node_count_, job.manifest, [this] { CheckDrained(); },
           [this](const proto::Failure& failure) { ReportFailure(failure); }),
       offset_committer_(context, *job.plan, GetRecord(), [this] { CheckDrained(); }),
       is_draining_(job.manifest->is_final()),
@@ -153,10 +153,11 @@ void AttemptCoordinator::ConfirmPartitions() {
   if (job_.manifest->pauses_input()) RequestCheckpoint([] {});
   const uint64_t released_id = tracker_.GetReleasedCheckpointId();
   scope_.RunBlocking(
-      [job = job_, parts = std::move(parts), released_id, record = GetRecord(),
+      [job = job_, parts = std::move(parts), released_id, record = GetRecord(), placement = placement_,
        bytes_per_writer = context_.options.bytes_per_writer,
        wall_time_ms = context_.environment.GetWallTimeMs()]() -> std::shared_ptr<const proto::Manifest> {
         auto manifest = std::make_shared<proto::Manifest>(BuildManifest(*job.manifest, parts, released_id, record));
+        *manifest->mutable_placement() = placement;
         AddSinkLayouts(*job.plan, *job.manifest, parts, bytes_per_writer, *manifest);
         SetAvailableTimes(job.outage_monitors, wall_time_ms, *manifest);
         return HasPassedNewPartitions(*job.plan, *job.manifest, *manifest) ? nullptr : manifest;

@@ -39,8 +39,8 @@ class AttemptCoordinator {
   };
 
   // The attempt in the job's record must be durable. `job` must outlive the coordinator, which updates it.
-  AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, int node_count, CommandSender send_command,
-                     Callbacks callbacks);
+  AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, proto::Placement placement,
+                     CommandSender send_command, Callbacks callbacks);
 
   uint64_t attempt_id() const { return attempt_id_; }
   uint64_t GetPublishedCheckpointId() const { return tracker_.GetReleasedCheckpointId(); }
@@ -83,7 +83,8 @@ class AttemptCoordinator {
   LogWriter& log_;
   LoadedJob& job_;
   uint64_t attempt_id_;
-  int node_count_;
+  proto::Placement placement_;
+  int node_count_ = placement_.node_ids_size();
   bool is_restored_;
   uint64_t restored_checkpoint_id_ = job_.manifest->checkpoint_id();
   CommandSender send_command_;

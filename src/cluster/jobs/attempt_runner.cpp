@@ -107,10 +107,11 @@ void AttemptRunner::Start() {
         CheckPlanIdentity(*restoration.compiled_plan.plan, manifest, address);
         restoration.compiled_plan.outage_monitors =
             InheritOutageMonitors(*restoration.compiled_plan.plan, manifest, start);
-        restoration.assignment = DecodeAssignment(start, manifest);
+        restoration.assignment = DecodeAssignment(start.placement(), manifest);
         restoration.assignment.separate_scopes =
             ChooseSeparateScopes(*store, *restoration.compiled_plan.plan, manifest);
-        restoration.state = LoadRestoredState(store, manifest, restoration.assignment.key_groups.at(node_index));
+        restoration.state =
+            LoadRestoredState(store, manifest, restoration.assignment.key_groups.ListRanges(node_index));
         AddMigratedStates(store, manifest, *restoration.compiled_plan.plan, restoration.state);
         restoration.ReadUnpublishedParts(*store, node_index, node_count);
         return restoration;

@@ -175,7 +175,7 @@ void JobCoordinator::LaunchAttempt() {
   start.set_is_first_attempt(!std::exchange(has_launched_attempt_, true));
   start.set_job_count(callbacks_.count_active_jobs());
   start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
-  AssignWork(*job_.plan, *job_.manifest, *view_, start);
+  *start.mutable_placement() = ChoosePlacement(*job_.plan, *job_.manifest, view_->members());
   SetPrecedingOutages(job_.outage_monitors, start);
   callbacks_.send_command(command);
 
@@ -191,7 +191,7 @@ void JobCoordinator::LaunchAttempt() {
     PrepareAttempt();
   };
   attempt_ = std::make_unique<AttemptCoordinator>(
-      context_, log_, job_, view_->members_size(), callbacks_.send_command,
+      context_, log_, job_, start.placement(), callbacks_.send_command,
       AttemptCoordinator::Callbacks{on_commit, [this] { HandleDrained(); }, CreateFailureHandler(), on_new_partitions});
   if (GetRecord().state() == proto::JobRecord::STOPPING) attempt_->Drain();
   ScheduleDiscovery();

@@ -50,7 +50,9 @@ OutageMonitors InheritOutageMonitors(const PhysicalPlan& plan, const proto::Mani
 }
 
 void SetPrecedingOutages(const OutageMonitors& monitors, proto::StartAttempt& start) {
-  for (proto::StartAttempt::Table& table : *start.mutable_tables()) {
+  for (const proto::Placement::Table& placed_table : start.placement().tables()) {
+    proto::StartAttempt::Table& table = *start.add_tables();
+    table.set_table_index(placed_table.table_index());
     table.set_preceding_outage_ms(GetRecentOutageMs(monitors, table.table_index(), kMinOutageDuration));
   }
 }

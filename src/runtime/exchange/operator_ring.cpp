@@ -24,16 +24,15 @@ void WatermarkSpan::Advance(int64_t watermark) {
 }
 
 OperatorRing::OperatorRing(const Topology& topology, uint32_t owner_key_group) {
-  const std::vector<KeyGroupRange>& ranges = topology.node_ranges;
-  const auto owner_node =
-      static_cast<int>(std::ranges::upper_bound(ranges, owner_key_group, {}, &KeyGroupRange::end) - ranges.begin());
+  const int owner_node = topology.key_groups.FindOwner(owner_key_group);
   const int member_count = std::min(topology.group_count, kMaxMemberCount);
   // Members are in different groups, so that different nodes relay their rows.
   const auto get_node = [&](int member) {
     return (owner_node + (member + 1) * topology.node_count / member_count) % topology.node_count;
   };
   for (int member = 0; member < member_count; ++member) {
-    key_groups_.push_back(member + 1 == member_count ? owner_key_group : ranges[get_node(member)].begin);
+    key_groups_.push_back(member + 1 == member_count ? owner_key_group
+                                                     : topology.key_groups.ListRanges(get_node(member)).front().begin);
     if (get_node(member) != topology.node_index) continue;
     own_key_group_ = key_groups_.back();
     next_node_ = get_node((member + 1) % member_count);

@@ -5,11 +5,22 @@
 #include "runtime/exchange/node_groups.h"
 
 namespace lockstep {
+namespace {
 
-Topology::Topology(std::span<const KeyGroupRange> node_ranges, int node_index, int grid_min_node_count)
-    : node_index(node_index),
-      node_count(static_cast<int>(node_ranges.size())),
-      node_ranges(node_ranges.begin(), node_ranges.end()) {
+void AddTarget(int target_node, KeyGroupRange range, Topology::Hop& hop) {
+  if (!hop.target_nodes.empty() && hop.target_nodes.back() == target_node &&
+      hop.target_ranges.back().end == range.begin) {
+    hop.target_ranges.back().end = range.end;
+  } else {
+    hop.target_nodes.push_back(target_node);
+    hop.target_ranges.push_back(range);
+  }
+}
+
+}  // namespace
+
+Topology::Topology(const KeyGroupMap& key_groups, int node_index, int grid_min_node_count)
+    : node_index(node_index), node_count(key_groups.node_count()), key_groups(key_groups) {
   if (node_count == 1) return;
   const NodeGroups groups(node_count, NodeGroups::ChooseGroupSize(node_count, grid_min_node_count));
   group_count = groups.group_count();
@@ -21,26 +32,28 @@ Topology::Topology(std::span<const KeyGroupRange> node_ranges, int node_index, i
   if (group_count > 1) {
     Hop& hop = hops.emplace_back();
     for (int group = 0; group < group_count; ++group) {
-      const int first_node = groups.GetFirstNode(group);
-      hop.target_nodes.push_back(first_node + own_rank % groups.GetGroupSize(group));
-      hop.target_ranges.push_back({node_ranges[first_node].begin, node_ranges[groups.GetFirstNode(group + 1) - 1].end});
+      hop.peer_nodes.push_back(groups.GetFirstNode(group) + own_rank % groups.GetGroupSize(group));
       if (group == own_group) continue;
       for (int rank = 0; rank < groups.GetGroupSize(group); ++rank) {
         hop.sender_count += rank % groups.GetGroupSize(own_group) == own_rank;
       }
     }
+    for (const auto& [range, owner] : key_groups.entries())
+      AddTarget(hop.peer_nodes[groups.FindGroup(owner)], range, hop);
   }
 
   Hop& hop = hops.emplace_back();
   hop.sender_count = groups.GetGroupSize(own_group) - 1;
   for (int node = groups.GetFirstNode(own_group); node < groups.GetFirstNode(own_group + 1); ++node) {
-    hop.target_nodes.push_back(node);
-    hop.target_ranges.push_back(node_ranges[node]);
+    hop.peer_nodes.push_back(node);
+  }
+  for (const auto& [range, owner] : key_groups.entries()) {
+    if (groups.FindGroup(owner) == own_group) AddTarget(owner, range, hop);
   }
 }
 
 size_t Topology::FindHopIndex(int sender_node) const {
-  return std::ranges::binary_search(hops.back().target_nodes, sender_node) ? hops.size() - 1 : 0;
+  return std::ranges::binary_search(hops.back().peer_nodes, sender_node) ? hops.size() - 1 : 0;
 }
 
 }  // namespace lockstep

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "state/key_hash.h"
+#include "runtime/exchange/key_group_map.h"
 
 namespace lockstep {
 
@@ -13,14 +12,16 @@ namespace lockstep {
 // nodes: a row first hops to one member of its owner's group, and then to its owner.
 struct Topology {
   struct Hop {
-    std::vector<int> target_nodes;  // It includes this node.
+    // By ascending range. A node may have several ranges, and the second of two hops has only those of its group.
+    std::vector<int> target_nodes;
     std::vector<KeyGroupRange> target_ranges;
-    int sender_count = 0;  // The other nodes that send to this one.
+    std::vector<int> peer_nodes;  // The distinct target nodes, ascending. They include this node.
+    int sender_count = 0;         // The other nodes that send to this one.
   };
 
   static constexpr size_t kMaxHopCount = 2;
 
-  Topology(std::span<const KeyGroupRange> node_ranges, int node_index, int grid_min_node_count);
+  Topology(const KeyGroupMap& key_groups, int node_index, int grid_min_node_count);
 
   // Returns the hop in which `sender_node`, which is another node, sends to this one.
   size_t FindHopIndex(int sender_node) const;
@@ -28,7 +29,7 @@ struct Topology {
   int node_index;
   int node_count;
   int group_count = 1;
-  std::vector<KeyGroupRange> node_ranges;
+  KeyGroupMap key_groups;
   std::vector<Hop> hops;  // Empty for a single node.
   int parent_node = -1;   // In the tree that is rooted at node 0.
   std::vector<int> child_nodes;

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "runtime/exchange/key_group_splitter.h"
+#include "runtime/execution/shard_ranges.h"
 #include "runtime/input/epoch_assembler.h"
 
 namespace lockstep {
@@ -64,29 +64,23 @@ std::vector<Task> EpochExecutor::CreateOperators(const std::shared_ptr<const Res
 // more when their measured load requires it.
 std::vector<KeyGroupRange> EpochExecutor::ChooseInitialShards(int operator_index, const RestoredState& state) const {
   const OperatorStep& step = graph_.GetStep<OperatorStep>(operator_index);
-  const KeyGroupRange node_range = topology_.node_ranges.at(topology_.node_index);
   if (step.distribution == Distribution::kLocal) return {KeyGroupRange{}};
   if (step.distribution == Distribution::kSingle) {
     const uint32_t key_group = graph_.GetLayout(operator_index).single_key_group;
-    if (!node_range.Contains(key_group)) return {};
+    if (topology_.key_groups.FindOwner(key_group) != topology_.node_index) return {};
     return {{key_group, key_group + 1}};
   }
   // Firing and snapshots take time in proportion to state, not rows, and should use every thread too.
   const size_t keyed_count = std::ranges::count(graph_.operator_indexes(), Distribution::kHash, [&](int index) {
     return graph_.GetStep<OperatorStep>(index).distribution;
   });
-  // The widths of a checkpoint's shards reflect the load that earlier attempts measured.
-  size_t stored_count = 0;
-  size_t stored_width = 0;
-  for (const ShardState<BlockLoader>& shard : state.shards) {
-    if (shard.state_id != step.state_id) continue;
-    ++stored_count;
-    stored_width += shard.key_groups.end - shard.key_groups.begin;
+  std::vector<KeyGroupRange> stored_ranges;
+  for (const auto& shard : state.shards) {
+    if (shard.state_id == step.state_id) stored_ranges.push_back(shard.key_groups);
   }
-  const size_t measured_count = stored_count * (node_range.end - node_range.begin) / std::max<size_t>(stored_width, 1);
   const auto parallelism = static_cast<size_t>(options_.parallelism);
-  return DivideKeyGroups(node_range,
-                         std::clamp<size_t>(std::max(measured_count, parallelism / keyed_count), 1, parallelism));
+  return ChooseShardRanges(topology_.key_groups.ListRanges(topology_.node_index), std::move(stored_ranges),
+                           parallelism / keyed_count, parallelism);
 }
 
 Epoch& EpochExecutor::GetEpoch(uint64_t number) {

@@ -14,10 +14,10 @@ struct ExchangeSizes {
   explicit ExchangeSizes(size_t batch_size)
       : batch_row_count(batch_size == 0 ? kMaxBatchRowCount : std::min(batch_size / 64 + 1, kMaxBatchRowCount)) {}
 
-  // Of the batches in which a source's rows pass through their transforms: enough for one RoutedBatch for each target.
+  // Of the batches in which a source's rows pass through their transforms: enough for one RoutedBatch for each peer.
   size_t GetSourceRowCount(const Topology& topology) const {
     return std::max(call_row_count,
-                    topology.hops.empty() ? 0 : batch_row_count * topology.hops.front().target_nodes.size());
+                    topology.hops.empty() ? 0 : batch_row_count * topology.hops.front().peer_nodes.size());
   }
 
   static constexpr size_t kMaxBatchRowCount = 2048;

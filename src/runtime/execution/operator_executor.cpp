@@ -25,8 +25,13 @@ OperatorExecutor::OperatorExecutor(const ExecutionContext& context, int operator
     : context_(context),
       operator_index_(operator_index),
       step_(context.graph.GetStep<OperatorStep>(operator_index)),
-      layout_(context.graph.GetLayout(operator_index)) {
-  for (const KeyGroupRange range : ranges) slots_.push_back({CreateRunner(range)});
+      layout_(context.graph.GetLayout(operator_index)),
+      max_shard_count_(kMaxShardsPerThread * context.memory->parallelism) {
+  for (const KeyGroupRange range : ranges) {
+    // Each further range of the node needs a shard, whatever its load.
+    if (!slots_.empty() && slots_.back().runner.key_groups().end != range.begin) ++max_shard_count_;
+    slots_.push_back({CreateRunner(range)});
+  }
 }
 
 ShardRunner OperatorExecutor::CreateRunner(KeyGroupRange range) const {
@@ -243,7 +248,7 @@ void OperatorExecutor::AddCombiner() {
 bool OperatorExecutor::CanSplit(const ShardSlot& slot) const {
   const StateMemory& memory = *context_.memory;
   const KeyGroupRange range = slot.runner.key_groups();
-  return range.end - range.begin > 1 && slots_.size() + added_shard_count_ < kMaxShardsPerThread * memory.parallelism &&
+  return range.end - range.begin > 1 && slots_.size() + added_shard_count_ < max_shard_count_ &&
          memory.pages->written_bytes() == 0 && memory.resident_bytes * 3 < memory.budget.state &&
          (slot.metrics.state_bytes <= kMaxEagerSplitBytes || slot.queue.size() > 1) &&
          !slot.runner.shard().HasDueWork(context_.scheduler.GetTime());
@@ -251,7 +256,7 @@ bool OperatorExecutor::CanSplit(const ShardSlot& slot) const {
 
 void OperatorExecutor::StartSplit(ShardSlot& slot) {
   slot.is_running = true;
-  const size_t free_count = kMaxShardsPerThread * context_.memory->parallelism - slots_.size() - added_shard_count_;
+  const size_t free_count = max_shard_count_ - slots_.size() - added_shard_count_;
   const std::vector<KeyGroupRange> ranges =
       DivideKeyGroups(slot.runner.key_groups(), std::min(slot.part_count, free_count + 1));
   added_shard_count_ += ranges.size() - 1;

@@ -114,6 +114,7 @@ class OperatorExecutor {
   void AddCombiner() LOCKSTEP_IN_EVENT;
   void AnnounceShards() LOCKSTEP_IN_EVENT;
 
+  size_t max_shard_count_;
   std::map<uint64_t, Epoch*> early_epochs_ LOCKSTEP_CONTROL_STATE;  // Complete before their predecessors.
   uint64_t next_epoch_number_ LOCKSTEP_CONTROL_STATE = 0;
   std::map<uint64_t, OpenEpoch> open_epochs_ LOCKSTEP_CONTROL_STATE;

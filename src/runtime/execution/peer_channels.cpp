@@ -20,7 +20,7 @@ PeerChannels::PeerChannels(const Topology& topology, const FlowLimits& limits, s
                            SendFunction send_frame)
     : topology_(topology), min_frame_bytes_(min_frame_bytes), send_frame_(std::move(send_frame)) {
   for (const Topology::Hop& hop : topology.hops) {
-    for (const int target_node : hop.target_nodes) {
+    for (const int target_node : hop.peer_nodes) {
       if (target_node != topology.node_index) outputs_.emplace(target_node, OutputChannel{ChannelCredit(limits)});
     }
   }
@@ -43,13 +43,13 @@ void PeerChannels::AddProgress(size_t hop_index, const ChannelProgress& progress
   writer.WriteVarint(progress.epoch_number);
   writer.WriteVarint(progress.operator_index);
   writer.Write(progress.watermark);
-  for (const int target_node : topology_.hops[hop_index].target_nodes) {
+  for (const int target_node : topology_.hops[hop_index].peer_nodes) {
     if (target_node != topology_.node_index) outputs_.at(target_node).progress += bytes;
   }
 }
 
 void PeerChannels::RequestFlush(size_t hop_index) {
-  for (const int target_node : topology_.hops[hop_index].target_nodes) {
+  for (const int target_node : topology_.hops[hop_index].peer_nodes) {
     if (target_node != topology_.node_index) due_target_nodes_.insert(target_node);
   }
 }

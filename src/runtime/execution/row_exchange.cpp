@@ -175,7 +175,7 @@ void RowExchange::SendFrames(uint64_t started_epoch_count, uint64_t finished_epo
   ResumeRoutings();
   const std::string shard_ranges_frame = std::exchange(shard_ranges_frame_, {});
   if (topology_.hops.empty()) return;
-  for (const int node_index : topology_.hops.back().target_nodes) {
+  for (const int node_index : topology_.hops.back().peer_nodes) {
     if (!shard_ranges_frame.empty() && node_index != topology_.node_index) {
       host_.SendFrame(node_index, shard_ranges_frame);
     }

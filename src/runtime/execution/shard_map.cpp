@@ -3,26 +3,47 @@
 #include <algorithm>
 
 namespace lockstep {
+namespace {
+
+// Returns nothing if a range is empty.
+std::vector<KeyGroupRange> MergeAdjacentRanges(std::span<const KeyGroupRange> ranges) {
+  std::vector<KeyGroupRange> merged_ranges;
+  for (const KeyGroupRange range : ranges) {
+    if (range.begin >= range.end) return {};
+    if (merged_ranges.empty() || merged_ranges.back().end != range.begin) merged_ranges.push_back(range);
+    merged_ranges.back().end = range.end;
+  }
+  return merged_ranges;
+}
+
+}  // namespace
 
 ShardMap::ShardMap(const Topology& topology, size_t step_count)
-    : targets_(step_count, std::make_shared<Topology::Hop>(
-                               topology.hops.empty() ? Topology::Hop{{topology.node_index}, topology.node_ranges}
-                                                     : topology.hops.back())) {}
+    : targets_(step_count,
+               std::make_shared<Topology::Hop>(topology.hops.empty() ? Topology::Hop{{0}, {KeyGroupRange{}}, {0}}
+                                                                     : topology.hops.back())) {}
 
 void ShardMap::SetShards(int operator_index, int node_index, std::span<const KeyGroupRange> ranges) {
   Topology::Hop hop = *targets_.at(operator_index);
-  const auto old_nodes = std::ranges::equal_range(hop.target_nodes, node_index);
-  const auto begin = hop.target_ranges.begin() + (old_nodes.begin() - hop.target_nodes.begin());
-  const auto end = begin + std::ssize(old_nodes);
-  const auto has_gap = [](KeyGroupRange range, KeyGroupRange next_range) { return range.end != next_range.begin; };
-  if (old_nodes.empty() || ranges.empty() || ranges.front().begin != begin->begin || ranges.back().end != end[-1].end ||
-      std::ranges::any_of(ranges, [](KeyGroupRange range) { return range.begin >= range.end; }) ||
-      std::ranges::adjacent_find(ranges, has_gap) != ranges.end()) {
+  std::vector<KeyGroupMap::Entry> entries;
+  std::vector<KeyGroupRange> old_ranges;
+  for (size_t index = 0; index < hop.target_nodes.size(); ++index) {
+    if (hop.target_nodes[index] == node_index) {
+      old_ranges.push_back(hop.target_ranges[index]);
+    } else {
+      entries.push_back({hop.target_ranges[index], hop.target_nodes[index]});
+    }
+  }
+  if (old_ranges.empty() || MergeAdjacentRanges(ranges) != MergeAdjacentRanges(old_ranges)) {
     throw JobError("malformed data: {} shards of operator {} do not cover the key groups of node {}", ranges.size(),
                    operator_index, node_index);
   }
-  hop.target_ranges.insert(hop.target_ranges.erase(begin, end), ranges.begin(), ranges.end());
-  hop.target_nodes.insert(hop.target_nodes.erase(old_nodes.begin(), old_nodes.end()), ranges.size(), node_index);
+  for (const KeyGroupRange range : ranges) entries.push_back({range, node_index});
+  std::ranges::sort(entries, {}, [](const KeyGroupMap::Entry& entry) { return entry.key_groups.begin; });
+  hop.target_nodes.resize(entries.size());
+  hop.target_ranges.resize(entries.size());
+  std::ranges::transform(entries, hop.target_nodes.begin(), &KeyGroupMap::Entry::node_index);
+  std::ranges::transform(entries, hop.target_ranges.begin(), &KeyGroupMap::Entry::key_groups);
   targets_[operator_index] = std::make_shared<Topology::Hop>(std::move(hop));
 }
 

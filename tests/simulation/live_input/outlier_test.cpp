@@ -40,7 +40,7 @@ class RecordingHost final : public EngineHost {
   std::vector<std::string> Run(
       const std::shared_ptr<const PhysicalPlan>& plan, const RecordedTable& table, Scheduler& scheduler,
       const std::function<void(const Engine&)>& observe_engine = [](const Engine&) {}) {
-    Assignment assignment{.key_groups = {{0, kKeyGroupCount}}};
+    Assignment assignment;
     for (const PartitionInfo& partition : table.partitions) assignment.partitions[0].push_back({partition});
     SimulatedProcess process(scheduler);
     const std::shared_ptr<Engine> engine =
