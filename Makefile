@@ -49,7 +49,7 @@ bench-roofline: all
 # The main job, from Kafka to Kafka. It needs micromamba and about 10 GB of disk.
 bench-kafka: all
 	@tools/install_packages.sh test
-	PYTHONPATH=tools/servers python3 bench/run_kafka_job.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+	PYTHONPATH=tools/servers python3 bench/run_kafka_job.py --binary $(BUILD_DIRECTORY)/lockstep --check-binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
 # Memory per group, bursts, spilling, skew and growth (docs/memory.md).
 bench-scale: all

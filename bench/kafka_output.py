@@ -10,6 +10,7 @@ import subprocess
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -27,6 +28,10 @@ WATERMARK_DELAY_MS = 4000
 TICK_INTERVAL_MS = 200
 MAX_REFERENCE_EVENT_COUNT = 20_000_000
 MIN_SAMPLED_KEY_COUNT = 10_000
+CORE_COUNT = len(os.sched_getaffinity(0))
+SHARD_COUNT = min(math.ceil(CORE_COUNT / 2), 12)
+CLOCK_OVERRIDE_KINDS = ("raise_clock", "shift_timestamps", "ignore_timestamps")
+STEP_END_OVERRIDE_KINDS = ("idle", "active", "end_partition", "propagate_idleness")
 
 
 @dataclass(frozen=True)
@@ -171,11 +176,19 @@ def compute_output(directory: Path, stream: Stream, sql: str, command: list[str]
     return Output(directory)
 
 
-def build_replay_command(binary: Path, subcommand: str, directory: Path, overrides: list[str]) -> list[str]:
+def write_overrides(directory: Path, overrides: list[str]) -> str:
+    """Returns the option that names the file."""
     directory.mkdir(exist_ok=True)
-    (directory / "overrides.jsonl").write_text("".join(f"{line}\n" for line in overrides))
-    thread_count = min(len(os.sched_getaffinity(0)), 16)
-    return [str(binary), subcommand, "--overrides=overrides.jsonl", f"--parallelism={thread_count}"]
+    path = directory.resolve() / "overrides.jsonl"
+    path.write_text("".join(f"{line}\n" for line in overrides))
+    return f"--overrides={path}"
+
+
+def build_replay_command(
+    binary: Path, subcommand: str, directory: Path, overrides: list[str], core_share: float = 1
+) -> list[str]:
+    thread_count = min(math.ceil(CORE_COUNT * core_share), 16)
+    return [str(binary), subcommand, write_overrides(directory, overrides), f"--parallelism={thread_count}"]
 
 
 def compute_single_node_output(binary: Path, directory: Path, stream: Stream, overrides: list[str]) -> Output:
@@ -187,21 +200,60 @@ def compute_single_node_output(binary: Path, directory: Path, stream: Stream, ov
     return compute_output(directory, stream, stream.build_generator_job("append"), command)
 
 
+def convert_step_end_overrides(overrides: list[str]) -> list[str]:
+    """Returns the overrides that `generate --shards` does not apply, with the steps of its files."""
+    converted = []
+    for override in map(json.loads, overrides):
+        if override["kind"] in CLOCK_OVERRIDE_KINDS:
+            continue
+        if override["kind"] not in STEP_END_OVERRIDE_KINDS:
+            raise ValueError(f"a sample cannot replay the override {override}")
+        if step := override["step"]:
+            tick = step["tick"] * TICK_INTERVAL_MS + min(step["index"], TICK_INTERVAL_MS - 1)
+            override["step"] = {"tick": tick, "index": 0}
+        converted.append(json.dumps(override))
+    return converted
+
+
 def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrides: list[str]) -> Output:
-    """Runs the reference engine on the bids of the sampled users and bidders."""
-    generate = [*stream.build_generate_command(binary), "--archive", f"--sample={stream.sample_divisor}"]
-    subprocess.run([*generate, f"--directory={directory}"], check=True, stdout=subprocess.DEVNULL)
-    # Only the sparse partitions keep their offsets in the sample. A clock override in another one can fail the check.
-    overrides = [
-        line
-        for line in overrides
-        if (item := json.loads(line))["partition"] % 64 == 63
-        or not item["offset"]
-        or item["kind"] in ("idle", "active")
-    ]
-    sinks = re.findall(r"CREATE TABLE (\w+) \(window_start[^\n]*(?:user_id|bidder_id)", VIREO_JOB)
-    command = [*build_replay_command(binary, "reference", directory, overrides), *(f"--sink={sink}" for sink in sinks)]
-    return compute_output(directory, stream, build_archive_job("input/bid"), command)
+    """Runs the reference engine in append order on the bids of the sampled users and bidders, one process a shard."""
+    options = [f"--sample={stream.sample_divisor}", f"--shards={SHARD_COUNT}", write_overrides(directory, overrides)]
+    generate_files(binary, directory, stream, options)
+    sql = f"SET 'pipeline.auto-watermark-interval' = '1 ms';\n{build_archive_job('input/bid')}"
+    shard_overrides = convert_step_end_overrides(overrides)
+    shard_sizes = {
+        shard: sum(path.stat().st_size for path in (shard / "input/bid").iterdir()) for shard in directory.glob("*s-*")
+    }
+
+    def replay_shard(shard: Path) -> None:
+        key_column = "user_id" if shard.name.startswith("users") else "bidder_id"
+        core_share = shard_sizes[shard] / sum(shard_sizes.values())
+        command = build_replay_command(binary, "reference", shard, shard_overrides, core_share)
+        (shard / "job.sql").write_text(sql)
+        measure_process([*command, "job.sql", *build_sink_options(key_column)], shard)
+
+    with (
+        digest_output(directory, stream, "directory", *(str(shard / "output") for shard in shard_sizes)),
+        ThreadPoolExecutor(CORE_COUNT) as executor,
+    ):
+        list(executor.map(replay_shard, shard_sizes))
+    return Output(directory)
+
+
+def compute_watermark_order_sample_output(binary: Path, directory: Path, stream: Stream) -> Output:
+    generate_files(binary, directory, stream, [f"--sample={stream.sample_divisor}"])
+    command = [*build_replay_command(binary, "reference", directory, []), *build_sink_options("user_id|bidder_id")]
+    return compute_output(directory, stream, VIREO_JOB, command)
+
+
+def generate_files(binary: Path, directory: Path, stream: Stream, options: list[str]) -> None:
+    command = [*stream.build_generate_command(binary), f"--directory={directory}", *options]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def build_sink_options(column_pattern: str) -> list[str]:
+    sinks = re.findall(rf"CREATE TABLE (\w+) \(window_start[^\n]*(?:{column_pattern})", VIREO_JOB)
+    return [f"--sink={sink}" for sink in sinks]
 
 
 def compare_digests(actual: Output, expected: Output, watermarks: Mapping[str, int], is_sample: bool = False) -> int:
@@ -214,7 +266,10 @@ def compare_digests(actual: Output, expected: Output, watermarks: Mapping[str, i
     if differences := sorted((key, pair) for key, pair in pairs.items() if pair[0] != pair[1]):
         sinks = sorted({sink for (sink, _), _ in differences})
         raise ValueError(f"{len(differences)} of {len(keys)} digests differ, in {sinks}; the first: {differences[0]}")
-    return sum(actual_fields[0] for actual_fields, _ in pairs.values())
+    row_count = sum(actual_fields[0] for actual_fields, _ in pairs.values())
+    if row_count == 0:
+        raise ValueError("no row precedes the sinks' watermarks, so nothing was compared")
+    return row_count
 
 
 def check_output(
@@ -235,11 +290,12 @@ def check_output(
         print(f"{compare_digests(actual, expected, watermarks)} rows equal the reference's")
         return
     stream = replace(stream, measured_sample_divisor=actual.sample_divisor)
-    sample = compute_sample_output(binary, directory / "sample", stream, overrides)
-    row_count = compare_digests(actual, sample, watermarks, is_sample=True)
-    print(f"{row_count} rows of {actual.sampled_key_count} sampled keys equal the reference's")
-    expected = compute_single_node_output(binary, directory / "single-node", stream, overrides)
+    with ThreadPoolExecutor() as executor:
+        sample = executor.submit(compute_sample_output, binary, directory / "sample", stream, overrides)
+        expected = compute_single_node_output(binary, directory / "single-node", stream, overrides)
     print(f"{compare_digests(actual, expected, watermarks)} rows equal those of one node that reads the generator")
+    row_count = compare_digests(actual, sample.result(), watermarks, is_sample=True)
+    print(f"{row_count} rows of {actual.sampled_key_count} sampled keys equal the reference's")
 
 
 class ClosingTimes:

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from engines import run_lockstep
-from kafka_output import Output, Stream, compare_digests, compute_sample_output, digest_output
+from kafka_output import Output, Stream, compare_digests, compute_watermark_order_sample_output, digest_output
 from workload_definitions import PROJECT_DIRECTORY
 
 END_OF_TIME_MS = 2**63
@@ -63,7 +63,7 @@ def main() -> None:
         )
         if not root.exists():
             root.mkdir(parents=True)
-            compute_sample_output(binary, root / "sample", stream, overrides=[])
+            compute_watermark_order_sample_output(binary, root / "sample", stream)
         for _ in range(arguments.repeats):
             measure_run(binary, root, stream, arguments.parallelism)
 

@@ -66,6 +66,12 @@ def build_stream(arguments: argparse.Namespace) -> Stream:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_stream_arguments(parser)
+    parser.add_argument(
+        "--check-binary",
+        type=Path,
+        default=PROJECT_DIRECTORY / "build/lockstep",
+        help="this checkout's program, which computes the expected rows; --binary may be an earlier release",
+    )
     parser.add_argument("--backlog", action="store_true", help="produce all input before the job starts")
     parser.add_argument("--kill", action="store_true", help="kill a follower under load")
     parser.add_argument("--idle-seconds", type=int, default=0, help="also measure the job for this long without input")
@@ -203,7 +209,7 @@ class MainJob:
         )
         output = Output(self._directory / "actual")
         check_output(
-            binary,
+            self._arguments.check_binary,
             self._directory,
             self._stream,
             output,
@@ -251,6 +257,7 @@ class MainJob:
 def main() -> None:
     arguments = parse_arguments()
     arguments.binary = arguments.binary.resolve()
+    arguments.check_binary = arguments.check_binary.resolve(strict=not arguments.no_check)
     with tempfile.TemporaryDirectory(prefix="lockstep-bench-", dir=arguments.directory) as temporary_directory:
         directory = Path(temporary_directory).resolve()
         with KafkaCluster(

@@ -16,7 +16,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * that leaves at least MIN_KEY_COUNT of them, or else by the power of two MIN_DIVISOR.
  *
  * <pre>
- * OutputDigest RESULT_DIRECTORY MIN_DIVISOR MIN_KEY_COUNT directory OUTPUT_DIRECTORY      (deletes the files that it has read)
+ * OutputDigest RESULT_DIRECTORY MIN_DIVISOR MIN_KEY_COUNT directory OUTPUT_DIRECTORY...   (deletes the files that it has read)
  * OutputDigest RESULT_DIRECTORY MIN_DIVISOR MIN_KEY_COUNT kafka SERVERS TOPIC_PREFIX SINK...
  * </pre>
  */
@@ -52,7 +52,7 @@ public class OutputDigest {
     var digest = new OutputDigest(Long.parseLong(arguments[1]), Long.parseLong(arguments[2]));
     new Thread(digest::waitForEndOfInput).start();
     if (arguments[3].equals("directory")) {
-      digest.readDirectory(Path.of(arguments[4]));
+      digest.readDirectories(List.of(arguments).subList(4, arguments.length));
     } else {
       digest.readTopics(arguments[4], arguments[5], List.of(arguments).subList(6, arguments.length));
     }
@@ -68,10 +68,10 @@ public class OutputDigest {
     isStopping = true;
   }
 
-  private void readDirectory(Path directory) throws Exception {
+  private void readDirectories(List<String> directories) throws Exception {
     for (boolean isLastPass = false; !isLastPass; Thread.sleep(200)) {
       isLastPass = isStopping;
-      for (File sink : listVisibleFiles(directory.toFile())) {
+      for (File sink : directories.stream().flatMap(name -> Arrays.stream(listVisibleFiles(new File(name)))).toList()) {
         for (File file : listVisibleFiles(sink)) {
           try (var lines = Files.lines(file.toPath(), ISO_8859_1)) {
             lines.forEach(row -> addRow(sink.getName(), row, 0));
@@ -169,7 +169,7 @@ public class OutputDigest {
     int start = findValue(row, "\"user_id\":\"");
     if (start >= 0) return createKey(row.substring(start, start + 36), Long.parseLong(row, start, start + 8, 16));
     start = findValue(row, "\"bidder_id\":");
-    if (start < 0) return null;
+    if (start < 0 || row.startsWith("null", start)) return null;
     int end = row.indexOf(',', start);
     return createKey(row.substring(start, end), Long.parseLong(row, start, end, 10));
   }

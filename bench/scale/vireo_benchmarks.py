@@ -87,7 +87,7 @@ def run_digested_job(
 
 def check_sampled_rows(runner: JobRunner, stream: Stream, output: Output, thread_count: int) -> None:
     """Compares sampled keys with the reference, and every row with a run whose batches and shards differ."""
-    sample = kafka_output.compute_sample_output(runner.binary, runner.directory / "sample", stream, [])
+    sample = kafka_output.compute_watermark_order_sample_output(runner.binary, runner.directory / "sample", stream)
     row_count = kafka_output.compare_digests(output, sample, ALL_WINDOWS, is_sample=True)
     print(f"  {row_count} rows of {output.sampled_key_count} sampled keys equal the reference's")
     _, other_output = run_digested_job(runner, stream, f"--parallelism={thread_count + 2}", "--batch-size=100000")

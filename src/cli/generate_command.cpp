@@ -1,10 +1,13 @@
 #include <absl/time/clock.h>
 
+#include <algorithm>
 #include <ctime>
 #include <thread>
 
 #include "cli/commands.h"
 #include "connectors/generator/vireo_producer.h"
+#include "reference/driver/override_text.h"
+#include "reference/driver/partition_clock.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -17,6 +20,8 @@ struct GenerateArguments {
   std::string start_time;
   std::string directory;
   uint64_t sample_divisor = 1;
+  size_t shard_count = 0;
+  std::filesystem::path override_path;
   bool writes_archive = false;
   std::string brokers;
   VireoTopic topic{.name = "bid"};
@@ -43,11 +48,45 @@ VireoParameters ResolveParameters(const GenerateArguments& arguments) {
   return parameters;
 }
 
+// Returns the overrides of each partition of the table `bid`, by position.
+std::vector<std::vector<WatermarkOverride>> ReadPartitionOverrides(const GenerateArguments& arguments) {
+  std::vector<std::vector<WatermarkOverride>> partitions(arguments.parameters.partition_count);
+  if (arguments.override_path.empty()) return partitions;
+  LogicalPlan plan;
+  plan.tables.push_back(std::make_shared<TableDefinition>(TableDefinition{.name = "bid"}));
+  JobConnectors connectors;
+  std::vector<WatermarkOverride> overrides = ReadOverrideFile(plan, arguments.override_path, connectors);
+  std::ranges::stable_sort(overrides, {}, &WatermarkOverride::position);
+  for (const WatermarkOverride& entry : overrides) {
+    const size_t index = GetPartitionIndex(entry.partition_id);
+    if (index >= partitions.size()) {
+      throw PlanError("--overrides names partition {}, but --partitions is {}", index, partitions.size());
+    }
+    partitions[index].push_back(entry);
+  }
+  return partitions;
+}
+
+int64_t GenerateSampleShards(const GenerateArguments& arguments, const VireoParameters& parameters, int thread_count) {
+  const std::vector<std::vector<WatermarkOverride>> overrides = ReadPartitionOverrides(arguments);
+  const WatermarkOptions options;
+  const auto create_step_assigner = [&](int partition_index) {
+    return
+        [&, clock = ReferenceClock(options, overrides[partition_index])](int64_t offset, int64_t arrival_ms) mutable {
+          return clock.AssignStep({.offset = offset, .timestamp = arrival_ms + arguments.topic.clock_offset_ms});
+        };
+  };
+  return WriteVireoSampleShards(
+      parameters, {arguments.directory, arguments.sample_divisor, arguments.shard_count, create_step_assigner},
+      thread_count);
+}
+
 int64_t GenerateBids(const GenerateArguments& arguments, const VireoParameters& parameters) {
   // Each producer has its own connections, so a few are enough.
   const int core_count = static_cast<int>(std::max(std::thread::hardware_concurrency(), 1U));
   const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 8);
   const int thread_count = arguments.thread_count > 0 ? arguments.thread_count : default_thread_count;
+  if (arguments.shard_count > 0) return GenerateSampleShards(arguments, parameters, thread_count);
   if (!arguments.directory.empty()) {
     VireoFiles files{std::filesystem::path(arguments.directory) / "input" / "bid", arguments.sample_divisor};
     if (arguments.writes_archive) files.clock_offset_ms = arguments.topic.clock_offset_ms;
@@ -112,6 +151,12 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--sample", arguments->sample_divisor, "Write only what one in N users and bidders depends on")
       ->check(CLI::Range(1, 1'000'000'000))
       ->needs(directory);
+  CLI::Option* shards =
+      command->add_option("--shards", arguments->shard_count, "Divide the sample by key, for replays in append order")
+          ->check(CLI::Range(1, 64))
+          ->needs(directory);
+  command->add_option("--overrides", arguments->override_path, "Apply the clock overrides in this JSON lines file")
+      ->needs(shards);
   command->add_option("--property", arguments->properties, "A client property, such as compression.type=lz4")
       ->needs(kafka);
   command->footer(

@@ -10,6 +10,7 @@
 #include "connectors/generator/topic_producer.h"
 #include "connectors/source.h"
 #include "types/calendar.h"
+#include "types/order_key.h"
 
 namespace lockstep {
 namespace {
@@ -101,21 +102,93 @@ void WriteSample(VireoPartition& bids, const VireoFiles& files, std::ostream& fi
   }
 }
 
+// File-name order must be partition order.
+std::string FormatFileName(const VireoParameters& parameters, int partition_index) {
+  const size_t digit_count = std::max<size_t>(std::to_string(parameters.partition_count - 1).size(), 4);
+  return fmt::format("part-{:0{}}.jsonl", partition_index, digit_count);
+}
+
+void CloseFile(std::ofstream& file, const std::filesystem::path& path) {
+  file.close();
+  if (!file) throw JobError("cannot write {}: {}", path.string(), std::system_category().message(errno));
+}
+
+// Returns the end of a line whose append_time stands for `step`, in a job with ticks of 1 ms.
+std::string FormatStepField(int64_t step) {
+  const int64_t tick_interval_ms = WatermarkOptions().tick_interval_ms;
+  const int64_t step_index = step & kMaxStepIndex;
+  if (step_index >= tick_interval_ms) {
+    throw JobError("tick {} has more than {} steps, which a sample cannot represent", GetTick(step), tick_interval_ms);
+  }
+  return fmt::format(",\"append_time\":{}}}\n", GetTick(step) * tick_interval_ms + step_index);
+}
+
+// `files` has the shards of the users, and then those of the bidders. A step that raises the partition's watermark ends
+// with a record in every file that has only the greatest event time.
+void WriteShardedSample(VireoPartition& bids, const VireoSampleShards& shards,
+                        const VireoSampleShards::StepAssigner& assign_step, std::span<std::ofstream> files) {
+  std::optional<int64_t> step;
+  std::string step_field;
+  std::string event_time_field;  // Empty once it is written.
+  int64_t max_event_ms = INT64_MIN;
+  const auto end_step = [&] {
+    if (event_time_field.empty()) return;
+    for (std::ofstream& file : files) file << '{' << event_time_field << step_field;
+    event_time_field.clear();
+  };
+  for (char buffer[VireoPartition::kMaxBidSize]; !bids.IsFinished();) {
+    if (const int64_t next_step = assign_step(bids.state().offset, bids.GetNextArrivalMs()); next_step != step) {
+      end_step();
+      step = next_step;
+      step_field = FormatStepField(next_step);
+    }
+    const std::string_view bid(buffer, bids.WriteNextBid(buffer) - 1);  // Without the closing brace.
+    const auto write_if_sampled = [&](uint64_t key, size_t first_file_index) {
+      if (key % shards.sample_divisor != 0) return;
+      files[first_file_index + key / shards.sample_divisor % shards.shard_count] << bid << step_field;
+    };
+    const VireoPartition::BidKeys& keys = bids.last_bid_keys();
+    write_if_sampled(keys.user_id_prefix, 0);
+    write_if_sampled(keys.bidder_id, shards.shard_count);
+    if (keys.event_ms > max_event_ms) {
+      max_event_ms = keys.event_ms;
+      event_time_field = bid.substr(bid.rfind(R"("event_time")"));
+    }
+  }
+  end_step();
+}
+
 }  // namespace
 
 int64_t WriteVireoFiles(const VireoParameters& parameters, const VireoFiles& files, int thread_count) {
   std::filesystem::create_directories(files.directory);
-  // File-name order must be partition order.
-  const size_t digit_count = std::max<size_t>(std::to_string(parameters.partition_count - 1).size(), 4);
   return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
     std::vector<char> buffer;
     for (auto& [index, bids] : partitions) {
-      const std::filesystem::path path = files.directory / fmt::format("part-{:0{}}.jsonl", index, digit_count);
+      const std::filesystem::path path = files.directory / FormatFileName(parameters, index);
       std::ofstream file(path, std::ios::binary);
       if (files.sample_divisor > 1 && !IsSparsePartition(index)) WriteSample(bids, files, file);
       while (file && !bids.IsFinished()) file << GenerateLines(bids, files, buffer);
-      file.close();
-      if (!file) throw JobError("cannot write {}: {}", path.string(), std::system_category().message(errno));
+      CloseFile(file, path);
+    }
+  });
+}
+
+int64_t WriteVireoSampleShards(const VireoParameters& parameters, const VireoSampleShards& shards, int thread_count) {
+  std::vector<std::filesystem::path> directories;
+  for (const char* key_name : {"users", "bidders"}) {
+    for (size_t index = 0; index < shards.shard_count; ++index) {
+      directories.push_back(shards.directory / fmt::format("{}-{}/input/bid", key_name, index));
+      std::filesystem::create_directories(directories.back());
+    }
+  }
+  return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
+    for (auto& [partition_index, bids] : partitions) {
+      const std::string name = FormatFileName(parameters, partition_index);
+      std::vector<std::ofstream> files(directories.size());
+      for (size_t index = 0; index < files.size(); ++index) files[index].open(directories[index] / name);
+      WriteShardedSample(bids, shards, shards.create_step_assigner(partition_index), files);
+      for (size_t index = 0; index < files.size(); ++index) CloseFile(files[index], directories[index] / name);
     }
   });
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,6 +23,20 @@ struct VireoFiles {
 
 // Writes part-0000.jsonl and so on into the directory, which it creates.
 int64_t WriteVireoFiles(const VireoParameters& parameters, const VireoFiles& files, int thread_count);
+
+// A sample in append order, divided by key so that independent processes can replay it (docs/files.md).
+struct VireoSampleShards {
+  // Returns the step of a bid. It is called for each bid of one partition, by ascending offset.
+  using StepAssigner = std::function<int64_t(int64_t offset, int64_t arrival_ms)>;
+
+  std::filesystem::path directory;
+  uint64_t sample_divisor = 1;
+  size_t shard_count = 1;                                                 // For the users, and again for the bidders.
+  std::function<StepAssigner(int partition_index)> create_step_assigner;  // Calls may be concurrent.
+};
+
+// Writes the partitions of each shard into users-INDEX/input/bid or bidders-INDEX/input/bid below the directory.
+int64_t WriteVireoSampleShards(const VireoParameters& parameters, const VireoSampleShards& shards, int thread_count);
 
 // Keeps nothing, to measure the generator alone.
 int64_t DiscardVireoBids(const VireoParameters& parameters, int thread_count);
