@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what this machine lacks, and does nothing if it lacks nothing. Usage: install_packages.sh GROUP...
 #   build    the compiler and the libraries
-#   test     also the sanitizer runtimes, and the Python tools in .venv
+#   test     also the sanitizer runtimes, a PostgreSQL server, and the Python tools in .venv
 #   lint     also clang-format, clang-tidy, ShellCheck, the headers that a benchmark includes, and the Python tools in .venv
 #   package  also the tools that make a Debian package
 #   deploy   also Chromium, Prometheus and systemd, for the tests of the status page and of deploy/
@@ -12,14 +12,14 @@ packages=(
   ca-certificates ccache clang-19 cmake g++ lld-19 ninja-build pkg-config python3 tzdata
   libabsl-dev libasio-dev libboost-context-dev libboost-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev
   libfast-float-dev libfmt-dev libgmock-dev libgtest-dev libicu-dev libisal-dev libjemalloc-dev liblz4-dev libpcre2-dev
-  libpugixml-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
+  libpq-dev libpugixml-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
   libprotobuf-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler zlib1g-dev
 )
 needs_python_tools=false
 for group in "$@"; do
   case $group in
     build) ;;
-    test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
+    test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch postgresql python3-venv time) needs_python_tools=true ;;
     lint) packages+=(clang-format-19 clang-tidy-19 clang-tools-19 git librdkafka-dev python3-venv shellcheck) needs_python_tools=true ;;
     package) packages+=(dpkg-dev file) ;;
     deploy) packages+=(chromium prometheus systemd) ;;

@@ -13,6 +13,7 @@
 #include "audit/missing_input.h"
 #include "audit/reconciliation_log.h"
 #include "audit/record_spool.h"
+#include "audit/replaced_rows.h"
 #include "audit/replay_input.h"
 #include "audit/replay_range.h"
 #include "audit/unpublished_rows.h"
@@ -393,6 +394,23 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
   }
 }
 
+// Only a query that orders the rows of each key may replace them. Otherwise two rows with one key have lost one.
+void ReleaseReplacedRows(const PhysicalPlan& plan, SinkRows& sink, std::map<int, ExpectedRows>& expected) {
+  for (const int query_index : sink.query_indexes) {
+    const Query& query = plan.logical_plan.queries[query_index];
+    const auto& extract_key = plan.connectors.sinks.at(query.sink->table_index)->GetProperties().extract_primary_key;
+    if (!extract_key || !query.NeedsOrderedPublication()) continue;
+    ExpectedRows& rows = expected.at(query_index);
+    const std::vector<bool> is_replaced = FindReplacedRows(rows.rows, sink.committed_rows, [&](std::string_view row) {
+      return extract_key(row.substr(0, row.rfind('\n')));
+    });
+    for (std::vector<bool>* flags : {&rows.is_required, &rows.is_saved}) {
+      for (size_t index = 0; index < flags->size(); ++index)
+        (*flags)[index] = (*flags)[index] && !is_replaced.at(index);
+    }
+  }
+}
+
 void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedRows>& expected,
                  size_t max_example_count) {
   const auto scan_expected = [&](std::vector<bool> ExpectedRows::* is_selected) -> RowScanner {
@@ -529,6 +547,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   for (auto& [table_index, sink] : sinks) {
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
     if (sink.result.IsCompared()) {
+      ReleaseReplacedRows(plan, sink, expected);
       CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
       sink.result.undecided_reason = FindUndecidedReason(plan, job, sink, table_index, options);
     }

@@ -17,7 +17,7 @@ namespace {
 
 // The key or the value of a message, or the record of a file, in a format without field names.
 struct PositionalPart {
-  MessagePart part;
+  PayloadLayout part;
   bool is_avro = false;
 };
 
@@ -26,8 +26,8 @@ std::vector<PositionalPart> ListPositionalParts(const TableDefinition& table) {
   if (IsFileTable(options)) {
     // An Avro container has the writer's field names.
     if (options.FindString("format") != "csv") return {};
-    MessagePart part{CreateFormat("csv", "csv.", table.physical_columns, options),
-                     std::vector<int>(table.physical_columns.size())};
+    PayloadLayout part{CreateFormat("csv", "csv.", table.physical_columns, options),
+                       std::vector<int>(table.physical_columns.size())};
     std::iota(part.column_indexes.begin(), part.column_indexes.end(), 0);
     return {{std::move(part)}};
   }

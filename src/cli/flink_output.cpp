@@ -8,8 +8,8 @@
 #include <set>
 
 #include "cli/committed_files.h"
-#include "connectors/kafka/message_layout.h"
 #include "connectors/line_joiner.h"
+#include "connectors/payload_layout.h"
 #include "connectors/sink_reader.h"
 #include "plan/option_reader.h"
 
@@ -23,8 +23,7 @@ std::vector<std::filesystem::path> ListSinkFiles(const std::filesystem::path& di
 
 RowScanner CreateFileScanner(const TableDefinition& sink, std::vector<std::filesystem::path> paths) {
   RowScanner scan_lines = CreateLineScanner(std::move(paths));
-  OptionReader options(sink);
-  const std::shared_ptr<const Format> format = ReadMessageLayout(options).value.format;
+  const std::shared_ptr<const Format> format = DescribeSinkPayload(sink).format;
   if (!format->GetFileHeader().empty()) return scan_lines;
   return [format, scan_lines](const TextConsumer& consume) { JoinRecordLines(*format, scan_lines, consume); };
 }

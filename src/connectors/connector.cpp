@@ -12,6 +12,7 @@
 #include "connectors/filesystem/file_source.h"
 #include "connectors/gap_acknowledgement.h"
 #include "connectors/generator/generator_source.h"
+#include "connectors/jdbc/jdbc_connector.h"
 #include "connectors/kafka/kafka_connector.h"
 #include "plan/lookback.h"
 #include "plan/partition_keys.h"
@@ -36,8 +37,8 @@ std::vector<Factory<Source>> ListSourceFactories() {
 
 std::vector<Factory<Sink>> ListSinkFactories() {
   return {
-      {"filesystem", &CreateFileSink}, {"kafka", &CreateKafkaSink},         {"upsert-kafka", &CreateUpsertKafkaSink},
-      {"print", &CreatePrintSink},     {"blackhole", &CreateBlackholeSink},
+      {"filesystem", &CreateFileSink}, {"kafka", &CreateKafkaSink}, {"upsert-kafka", &CreateUpsertKafkaSink},
+      {"jdbc", &CreateJdbcSink},       {"print", &CreatePrintSink}, {"blackhole", &CreateBlackholeSink},
   };
 }
 

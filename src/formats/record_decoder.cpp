@@ -42,6 +42,12 @@ void ThrowInvalidValue(std::string_view text, const DataType& type) {
   throw MalformedError("{}", DescribeInvalidValue(text, type));
 }
 
+std::vector<FieldPath> ListColumnPaths(size_t column_count) {
+  std::vector<FieldPath> paths(column_count);
+  for (int index = 0; index < std::ssize(paths); ++index) paths[index] = {index};
+  return paths;
+}
+
 std::vector<bool> FindUsedColumns(const Schema& schema, const std::vector<FieldPath>& fields) {
   std::vector<bool> is_used(schema.size());
   for (const FieldPath& field : fields) is_used[field.front()] = true;

@@ -86,6 +86,9 @@ class FastPath {
 // Creates a fast path with one column for each of `fields`, none of which contains another. It may return nullptr.
 using FastPathFactory = std::function<std::unique_ptr<FastPath>(const std::vector<FieldPath>& fields)>;
 
+// Returns the path of each column of a schema.
+std::vector<FieldPath> ListColumnPaths(size_t column_count);
+
 // Returns, for each column of `schema`, whether any of `fields` lies in it.
 std::vector<bool> FindUsedColumns(const Schema& schema, const std::vector<FieldPath>& fields);
 

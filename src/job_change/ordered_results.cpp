@@ -44,7 +44,7 @@ void ProtectOrderedResults(ObjectStore& store, const PhysicalPlan& plan, const p
   }
   if (!has_due_results || !loses_results) return;
   throw PlanError(
-      "the key of an 'upsert-kafka' table cannot be changed at checkpoint {}, because the job was ordering windows by "
+      "the PRIMARY KEY of a sink cannot be changed at checkpoint {}, because the job was ordering windows by "
       "that key; resume the job with that key and stop it first",
       manifest.checkpoint_id());
 }

@@ -21,6 +21,7 @@
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/query_nodes.h"
+#include "plan/connector_traits.h"
 #include "plan/fingerprint.h"
 #include "types/timestamp_text.h"
 
@@ -272,9 +273,8 @@ class QueryChanges {
   }
 
   bool HasDestination(int sink_index, int saved_sink_index, uint64_t location_hash) const {
-    const auto& options = plan_.logical_plan.tables[sink_index]->options;
     return IsSameLocation(spec_, location_hash, GetTable(current_, sink_index).location_hash()) &&
-           (options.contains("path") || options.contains("topic") || saved_sink_index == sink_index);
+           (GetConnectorTraits(*plan_.logical_plan.tables[sink_index]).has_location || saved_sink_index == sink_index);
   }
 
   bool HasDestinationOf(int sink_index, const proto::RemovedQuery& query) const {

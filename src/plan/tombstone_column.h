@@ -2,16 +2,10 @@
 
 #include <string_view>
 
-#include "plan/table_definition.h"
-
 namespace lockstep {
 
 // The name and key of the last metadata column of an 'upsert-kafka' table, which no query can name. It is TRUE for a
 // record without a value, whose row has only its key and metadata.
 inline constexpr std::string_view kTombstoneColumn = "$tombstone";
-
-inline bool IsUpsertTable(const TableDefinition& table) {
-  return table.options.contains("connector") && table.options.at("connector").value == "upsert-kafka";
-}
 
 }  // namespace lockstep

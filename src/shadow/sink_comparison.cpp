@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "audit/record_spool.h"
+#include "formats/record_decoder.h"
 #include "plan/partition_keys.h"
 #include "reference/stateful_operator.h"
 #include "reference/window.h"
@@ -207,8 +208,7 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
     roots.push_back(plan.queries[index].root);
   }
   layout.root = roots.size() == 1 ? roots[0] : std::make_shared<LogicalNode>(UnionNode(), roots, roots[0]->schema);
-  OptionReader options(*table);
-  layout.payload = ReadMessageLayout(options).value;
+  layout.payload = DescribeSinkPayload(*table);
   if (IsPartitioned(*table)) {
     throw PlanError("the partitioned sink `{}` cannot be compared by window or key; select other sinks with --sink",
                     table->name);
@@ -229,11 +229,8 @@ PayloadDecoder::PayloadDecoder(const SinkLayout& layout, bool accepts_earlier_co
     writes_null_as_empty_ = table.options.try_emplace(prefix + "csv.null-literal").second;
     if (accepts_earlier_columns) table.options[prefix + "csv.ignore-parse-errors"].value = "true";
   }
-  OptionReader options(table);
-  std::vector<FieldPath> fields(layout.payload.column_indexes.size());
-  for (int index = 0; index < std::ssize(fields); ++index) fields[index] = {index};
-  format_ = ReadMessageLayout(options).value.format;
-  decoder_ = format_->CreateDecoder(fields, {DecodeMode::kPlain});
+  format_ = DescribeSinkPayload(table).format;
+  decoder_ = format_->CreateDecoder(ListColumnPaths(layout.payload.column_indexes.size()), {DecodeMode::kPlain});
 }
 
 Row PayloadDecoder::Decode(std::string_view payload) {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "connectors/kafka/message_layout.h"
+#include "connectors/payload_layout.h"
 #include "connectors/sink_reader.h"
 #include "reference/driver/row_comparison.h"
 #include "shadow/query_lineage.h"
@@ -24,7 +24,7 @@ struct SinkLayout {
   TablePtr table;
   std::vector<int> query_indexes;
   LogicalNodePtr root;  // The sink's query, or the union of its queries.
-  MessagePart payload;
+  PayloadLayout payload;
   QueryLineage lineage;
 
   bool HasSessions() const { return lineage.window && lineage.window->spec.kind == WindowKind::kSession; }

@@ -7,6 +7,7 @@ from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from lockstep_command import BINARY
 from minio_server import MinioServer
+from postgres_server import PASSWORD, PASSWORD_VARIABLE, PostgresServer
 from tool_requirements import require_program
 from vireo_workload import generate_vireo_input
 
@@ -47,6 +48,20 @@ def kafka(require_micromamba, tmp_path_factory):
 def minio(require_micromamba, tmp_path_factory):
     with MinioServer(tmp_path_factory.mktemp("minio")) as server:
         yield server
+
+
+@pytest.fixture(scope="session")
+def postgres():
+    """For tests that do not disturb the server."""
+    with PostgresServer() as server:
+        yield server
+
+
+@pytest.fixture
+def database(postgres, monkeypatch):
+    """An empty database. The environment has the password that its table options refer to."""
+    monkeypatch.setenv(PASSWORD_VARIABLE, PASSWORD)
+    return postgres.create_database()
 
 
 @pytest.fixture(scope="session")

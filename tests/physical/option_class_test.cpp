@@ -6,6 +6,7 @@
 #include "connectors/filesystem/file_sink.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/generator/generator_source.h"
+#include "connectors/jdbc/jdbc_connector.h"
 #include "connectors/kafka/kafka_connector.h"
 #include "sql/compile_job.h"
 
@@ -42,6 +43,8 @@ TEST(OptionClassTest, EveryOptionOfEveryConnectorAndFormatIsClassified) {
     ExpectKeysAreClassified(CreateKafkaSource, options);
     ExpectKeysAreClassified(CreateKafkaSink, options);
   }
+  const std::string jdbc_options = "'connector' = 'jdbc', 'url' = 'jdbc:postgresql:billing', 'table-name' = 't'";
+  ExpectKeysAreClassified(CreateJdbcSink, jdbc_options);
   ExpectKeysAreClassified(CreateGeneratorSource, "'connector' = 'vireo-generator'");
   ExpectKeysAreClassified(CreatePrintSink, "'connector' = 'print'");
   ExpectKeysAreClassified(CreateBlackholeSink, "'connector' = 'blackhole'");

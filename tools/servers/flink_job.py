@@ -1,4 +1,4 @@
-"""Runs a SQL job on unmodified Flink with its Kafka connector and Avro formats, on loopback."""
+"""Runs a SQL job on unmodified Flink with its Kafka and JDBC connectors and its Avro formats, on loopback."""
 
 import subprocess
 from pathlib import Path
@@ -8,6 +8,7 @@ from server_process import LOOPBACK_HOST, run_installer
 
 KAFKA_CONNECTOR_ARTIFACT = "org.apache.flink:flink-sql-connector-kafka:4.0.1-2.0"
 ARTIFACTS = (KAFKA_CONNECTOR_ARTIFACT, "org.apache.flink:flink-sql-avro-confluent-registry:2.2.0")
+JDBC_CONNECTOR_VERSION = "4.1.0-2.2"
 HOST_OPTIONS = (
     "rest.bind-address",
     "rest.address",
@@ -30,6 +31,8 @@ class FlinkJob:
             options["execution.state-recovery.path"] = savepoint
         directories = [run_installer("install_flink.sh") / "stock"]
         directories += [run_installer("install_maven_artifact.sh", artifact) for artifact in ARTIFACTS]
+        if "'jdbc'" in sql_path.read_text():
+            directories.append(run_installer("install_maven_dependencies.sh", "flink-jdbc", JDBC_CONNECTOR_VERSION))
         class_path = ":".join(f"{directory}/*" for directory in directories)
         command = [
             str(run_installer("install_jdk.sh") / "bin/java"),

@@ -18,14 +18,14 @@ std::vector<std::string> ReadList(OptionReader& options, const std::string& key)
   return items;
 }
 
-MessagePart ReadKeyPart(OptionReader& options) {
+PayloadLayout ReadKeyPart(OptionReader& options) {
   const std::optional<std::string> format_name = options.FindString("key.format");
   const std::vector<std::string> field_names = ReadList(options, "key.fields");
   const std::string prefix = options.FindString("key.fields-prefix").value_or("");
   if (format_name.has_value() == field_names.empty()) {
     options.RefuseOption("key.fields", "'key.format' and 'key.fields' must be given together");
   }
-  MessagePart key;
+  PayloadLayout key;
   if (!format_name) return key;
   const Schema& columns = options.table().physical_columns;
   Schema schema;
@@ -42,12 +42,12 @@ MessagePart ReadKeyPart(OptionReader& options) {
   return key;
 }
 
-MessagePart ReadValuePart(OptionReader& options, const MessagePart& key) {
+PayloadLayout ReadValuePart(OptionReader& options, const PayloadLayout& key) {
   const bool includes_key = options.GetChoice("value.fields-include", {"ALL", "EXCEPT_KEY"}) == "ALL";
   if (includes_key && !options.FindString("key.fields-prefix").value_or("").empty()) {
     options.RefuseOption("key.fields-prefix", "it requires 'value.fields-include' = 'EXCEPT_KEY'");
   }
-  MessagePart value;
+  PayloadLayout value;
   const Schema& columns = options.table().physical_columns;
   Schema schema;
   for (int index = 0; index < std::ssize(columns); ++index) {
@@ -65,7 +65,7 @@ MessagePart ReadValuePart(OptionReader& options, const MessagePart& key) {
 }  // namespace
 
 MessageLayout ReadMessageLayout(OptionReader& options) {
-  const MessagePart key = ReadKeyPart(options);
+  const PayloadLayout key = ReadKeyPart(options);
   return {key, ReadValuePart(options, key)};
 }
 

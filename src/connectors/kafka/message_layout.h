@@ -3,22 +3,16 @@
 #include <memory>
 #include <vector>
 
-#include "formats/format.h"
+#include "connectors/payload_layout.h"
 
 namespace lockstep {
 
 // A sink's marker topic is by default this, followed by the name of the output topic.
 inline constexpr char kMarkerTopicPrefix[] = "_lockstep.";
 
-// The key or the value of a message.
-struct MessagePart {
-  std::shared_ptr<const Format> format;  // nullptr for a table without a key format.
-  std::vector<int> column_indexes;       // For each field of the format's schema, its physical column.
-};
-
 struct MessageLayout {
-  MessagePart key;
-  MessagePart value;
+  PayloadLayout key;
+  PayloadLayout value;
 };
 
 // Reads 'format' or 'value.format', 'key.format', 'key.fields', 'key.fields-prefix' and 'value.fields-include'.

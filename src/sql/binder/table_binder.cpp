@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "plan/connector_traits.h"
 #include "plan/partition_keys.h"
 #include "plan/tombstone_column.h"
 #include "sql/binder/expression_binder.h"
@@ -111,7 +112,7 @@ ScanRelation DeclareStoredColumns(const CreateTableStatement& statement, TableDe
       scan.columns.push_back({column.name.text, declared.type, declared.is_not_null, declared.GetConstraints()});
     }
   }
-  if (IsUpsertTable(table)) {
+  if (GetConnectorTraits(table).is_changelog) {
     const std::string name(kTombstoneColumn);
     table.metadata_columns.push_back({name, name, {TypeKind::kBoolean}, /*is_virtual=*/true});
     scan.stored_indexes.push_back(static_cast<int>(scan.columns.size()));

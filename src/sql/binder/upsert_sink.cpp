@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
+#include "plan/connector_traits.h"
 #include "plan/result_bounds.h"
-#include "plan/tombstone_column.h"
 
 namespace lockstep {
 
 void DeriveUpsertKeyFields(const CreateTableStatement& statement, TableDefinition& table) {
-  if (!IsUpsertTable(table)) return;
+  const ConnectorTraits traits = GetConnectorTraits(table);
+  const bool has_key = !statement.primary_key.empty() || table.options.contains("key.fields");
+  if (!traits.is_changelog && !(traits.upserts_rows && has_key)) return;
   if (statement.primary_key.empty() || table.options.contains("key.fields")) {
-    throw PlanError(statement.name.location, "the 'upsert-kafka' table '{}' needs a PRIMARY KEY, and no 'key.fields'",
-                    table.name);
+    throw PlanError(statement.name.location, "the '{}' table '{}' needs a PRIMARY KEY, and no 'key.fields'",
+                    table.options.at("connector").value, table.name);
   }
   TableOption& option = table.options["key.fields"];
   option.location = statement.primary_key.front().location;
@@ -20,8 +22,10 @@ void DeriveUpsertKeyFields(const CreateTableStatement& statement, TableDefinitio
 
 std::set<int> ValidateUpsertKey(const BoundTable& sink, const LogicalNode& root,
                                 const std::vector<WindowIdentity>& window_identities) {
-  if (!IsUpsertTable(*sink.definition)) return {};
-  const Schema& columns = sink.definition->physical_columns;
+  const TableDefinition& table = *sink.definition;
+  const ConnectorTraits traits = GetConnectorTraits(table);
+  if (!traits.upserts_rows || sink.statement.primary_key.empty()) return {};
+  const Schema& columns = table.physical_columns;
   std::set<int> key_columns;
   WindowIdentity identity = WindowIdentity::kNone;
   for (const SyntaxName& name : sink.statement.primary_key) {
@@ -31,9 +35,10 @@ std::set<int> ValidateUpsertKey(const BoundTable& sink, const LogicalNode& root,
   }
   if (identity == WindowIdentity::kNone || EmitsRowsAtOnce(root)) {
     throw PlanError(
-        "the PRIMARY KEY of the 'upsert-kafka' table '{}' must contain the window_start, window_end or window_time of "
-        "a window's result: rows are written in no particular order, so an older one could replace a newer one",
-        sink.definition->name);
+        "the PRIMARY KEY of the '{}' table '{}' must contain the window_start, window_end or window_time of "
+        "a window's result: rows are written in no particular order, so an older one could replace a newer one{}",
+        table.options.at("connector").value, table.name,
+        traits.is_changelog ? "" : ". To append the rows, declare the table without a PRIMARY KEY");
   }
   return identity == WindowIdentity::kPeriod ? key_columns : std::set<int>();
 }

@@ -6,7 +6,7 @@
 #include "plan/logical_plan.h"
 #include "sql/binder/table_binder.h"
 
-// The rules for tables with the connector 'upsert-kafka'. Both functions ignore other tables, and throw PlanError.
+// The rules for tables with ConnectorTraits::upserts_rows. Both functions ignore other tables, and throw PlanError.
 namespace lockstep {
 
 // Sets the option 'key.fields' of `table` to the primary key.

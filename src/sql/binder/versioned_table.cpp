@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "plan/tombstone_column.h"
+#include "plan/connector_traits.h"
 #include "sql/planner/rewrites.h"
 
 namespace lockstep {
@@ -50,7 +50,7 @@ Versions FindVersions(const RelationPtr& relation, SqlLocation location) {
     }
     TemporalCondition condition{.right_time = scan->table->event_time};
     for (const int column : scan->primary_key) condition.primary_key.push_back(relation->MakeReference(column));
-    if (IsUpsertTable(*scan->table)) {
+    if (GetConnectorTraits(*scan->table).is_changelog) {
       const size_t stored_count = scan->table->physical_columns.size() + scan->table->metadata_columns.size();
       condition.is_tombstone = relation->MakeReference(static_cast<int>(stored_count) - 1);
     }

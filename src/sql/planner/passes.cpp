@@ -4,10 +4,10 @@
 #include <array>
 #include <numeric>
 
+#include "plan/connector_traits.h"
 #include "plan/fire_time_order.h"
 #include "plan/plan_verification.h"
 #include "plan/result_bounds.h"
-#include "plan/tombstone_column.h"
 #include "sql/binder/upsert_sink.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/rewrites.h"
@@ -74,7 +74,8 @@ void ValidateClockChanges(const LogicalNode& node) {
 }
 
 void RefuseUpdatingScans(const LogicalNode& node, SqlLocation location) {
-  if (const auto* scan = std::get_if<ScanNode>(&node.operation); scan != nullptr && IsUpsertTable(*scan->table)) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation);
+      scan != nullptr && GetConnectorTraits(*scan->table).is_changelog) {
     throw PlanError(location,
                     "the rows of the 'upsert-kafka' table '{}' update, so a query can read it only with FOR "
                     "SYSTEM_TIME AS OF",

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import http.server
+import select
 import socket
 import socketserver
 import struct
@@ -144,3 +145,25 @@ def run_kafka_proxy(cluster, handle_request):
         request_queue_size = 128
 
     return serve_in_background(Server((LOOPBACK_HOST, port), Handler))
+
+
+def run_postgres_proxy(target_port, choose_commit_fault):
+    """Returns a context manager of a proxy for sessions without TLS. Before each COMMIT it calls
+    `choose_commit_fault()`, which may block, and returns None, "lose_request" or "lose_response"."""
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection((LOOPBACK_HOST, target_port)) as server:
+                peers = {server: self.request, self.request: server}
+                while True:
+                    sender = select.select(list(peers), [], [])[0][0]
+                    data = sender.recv(1 << 16)
+                    fault = choose_commit_fault() if sender is self.request and b"\0COMMIT\0" in data else None
+                    if not data or fault == "lose_request":
+                        return
+                    peers[sender].sendall(data)
+                    if fault == "lose_response":
+                        server.recv(1 << 16)
+                        return
+
+    return serve_in_background(socketserver.ThreadingTCPServer((LOOPBACK_HOST, 0), Handler))

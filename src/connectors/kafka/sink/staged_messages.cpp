@@ -14,7 +14,7 @@ namespace {
 // Encodes the keys or the values of a batch.
 class PartEncoder {
  public:
-  explicit PartEncoder(const MessagePart& part)
+  explicit PartEncoder(const PayloadLayout& part)
       : encoder_(part.format ? part.format->CreateEncoder() : nullptr), column_indexes_(part.column_indexes) {}
 
   void Encode(const Batch& rows) {

@@ -5,7 +5,7 @@
 
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/kafka/metadata_columns.h"
-#include "plan/tombstone_column.h"
+#include "plan/connector_traits.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -19,7 +19,7 @@ struct PartDecoder {
   bool ignores_parse_errors = false;
 
   // Returns false if `field` is not in `part`.
-  bool AddField(const MessagePart& part, FieldPath field, size_t output_index) {
+  bool AddField(const PayloadLayout& part, FieldPath field, size_t output_index) {
     const auto column = std::ranges::find(part.column_indexes, field.front());
     if (column == part.column_indexes.end()) return false;
     field.front() = static_cast<int>(column - part.column_indexes.begin());
@@ -28,7 +28,7 @@ struct PartDecoder {
     return true;
   }
 
-  void CreateDecoder(const MessagePart& part, const DecodeOptions& decode_options) {
+  void CreateDecoder(const PayloadLayout& part, const DecodeOptions& decode_options) {
     if (!part.format) return;
     decoder = part.format->CreateDecoder(fields, decode_options);
     ignores_parse_errors = part.format->IgnoresParseErrors();
@@ -87,7 +87,7 @@ class MessageDecoder final : public ChunkDecoder {
     }
     key_.CreateDecoder(layout.key, {decode_options.mode});  // The key's format may have other field names.
     value_.CreateDecoder(layout.value, decode_options);
-    if (IsUpsertTable(*table_)) tombstone_key_.CreateDecoder(layout.key, {decode_options.mode});
+    if (GetConnectorTraits(*table_).is_changelog) tombstone_key_.CreateDecoder(layout.key, {decode_options.mode});
   }
 
   DecodedRows Decode(const RecordChunk& base_chunk) override {

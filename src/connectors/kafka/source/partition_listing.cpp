@@ -11,7 +11,7 @@
 #include "connectors/kafka/message_layout.h"
 #include "connectors/kafka/source/group_offsets.h"
 #include "connectors/kafka/source/kafka_partition.h"
-#include "plan/tombstone_column.h"
+#include "plan/connector_traits.h"
 
 namespace lockstep {
 namespace {
@@ -151,7 +151,7 @@ PartitionLister::PartitionLister(OptionReader& options)
   }
   start_ = ReadOffsetSelection(
       options, "scan.startup.",
-      IsUpsertTable(options.table())
+      GetConnectorTraits(options.table()).is_changelog
           ? options.GetChoice("scan.startup.mode", {"earliest-offset"})
           : options.GetChoice("scan.startup.mode",
                               {"group-offsets", "earliest-offset", "latest-offset", "timestamp", "specific-offsets"}));

@@ -1,0 +1,28 @@
+# The PostgreSQL connector
+
+**Problem.** JDBC alone blocked 20 of 56 public Flink SQL jobs. A sink has to be exactly once without prepared transactions, which a default server disables.
+
+## Recording progress
+
+| Option | Outcome |
+|---|---|
+| One row for each shard with its last checkpoint | Rejected on paper. Two declared tables can name one database table, and `writer_index` numbers them anew in each checkpoint, so one table's later unit would hide the other's earlier one. |
+| Lock the marker row in each transaction | Rejected on paper. It serializes all writers, and a paused node blocks the leader. |
+| One row for each unit, pruned by the leader | Chosen. The primary key is the fence. The marker row is read after the insertion, so pruning opens no gap. |
+
+The completeness marker cannot share a transaction with the rows, because a checkpoint has one transaction for each writer. It changes by compare-and-swap in one statement.
+
+A node that is paused in a transaction holds the unit's key. `idle_in_transaction_session_timeout` does not apply within a COPY, and would also end a healthy writer
+that waits for the store. So the successor finds the session by an advisory lock and terminates it, which a role may do to its own sessions.
+
+Forty sinks on three nodes would exceed the server's 100 sessions, so a process pools 8 for each endpoint.
+
+## Upserts
+
+Units of different shards have no order, so after rescaling an older total could replace a newer one. A sink with a key therefore has a `SinkPartitioner`, like a topic, and
+the rule of `upsert-kafka` that the key must identify a window. `verify` releases an expected row only if a later row with its key is in the table.
+
+## Wrong guesses
+
+- That the server returns the text that it was given. It prints `1e+21`, keeps a `numeric`'s own scale, and rounds half a unit of a timestamp away from the year 2000. Both sides of a comparison are now decoded and encoded again.
+- That libpq gives the SQLSTATE of a refused login. Only the verbose message has it, and verbosity can be set only on a nonblocking connection.

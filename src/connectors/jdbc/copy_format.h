@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "formats/format.h"
+
+namespace lockstep {
+
+enum class CopyPrecision {
+  kMicroseconds,  // As Flink, which keeps the digits of a timestamp beyond its declared precision.
+  kDeclared,      // The decoder rounds a timestamp as a PostgreSQL column of the declared precision does.
+};
+
+// The text format of PostgreSQL's COPY: one line for each row, with tabs between values. A timestamp has no zone, and a
+// TIME has whole seconds, as in Flink's connector. HasPostgresType must hold for every column of `schema`.
+std::shared_ptr<const Format> CreateCopyFormat(const Schema& schema,
+                                               CopyPrecision precision = CopyPrecision::kMicroseconds);
+
+// Returns the text of the value at `column_index` in `line`, which has no line feed.
+std::string_view GetCopyField(std::string_view line, int column_index);
+
+}  // namespace lockstep

@@ -1,0 +1,195 @@
+#include "connectors/jdbc/jdbc_committer.h"
+
+#include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "connectors/format_chunk_decoder.h"
+#include "connectors/sink_errors.h"
+
+namespace lockstep {
+namespace {
+
+// Writes rows to the sink's table in the connection's open transaction.
+class RowWriter {
+ public:
+  RowWriter(MarkerTable& markers, const std::vector<int>& key_columns) : connection_(markers.connection()) {
+    const PostgresTable& table = markers.sink_table();
+    std::vector<std::string> names;
+    std::vector<std::string> key_names;
+    std::vector<std::string> assignments;
+    for (int index = 0; index < std::ssize(table.columns); ++index) {
+      const std::string& name = names.emplace_back(table.columns[index].name);
+      if (std::ranges::count(key_columns, index) != 0) {
+        key_names.push_back(name);
+      } else {
+        assignments.push_back(fmt::format("{0} = EXCLUDED.{0}", name));
+      }
+    }
+    copy_statement_ = fmt::format("COPY {} ({}) FROM STDIN", key_names.empty() ? table.qualified_name : kStagingTable,
+                                  fmt::join(names, ", "));
+    if (key_names.empty()) return;
+    connection_.ExecuteStatement(
+        fmt::format("CREATE TEMPORARY TABLE {} ON COMMIT DROP AS SELECT {} FROM {} WITH NO DATA", kStagingTable,
+                    fmt::join(names, ", "), table.qualified_name));
+    connection_.ExecuteStatement(fmt::format(
+        "ALTER TABLE {} ADD _lockstep_row_number bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000)", kStagingTable));
+    // One statement must not update a row twice, so it takes the last row of each key.
+    upsert_statement_ = fmt::format(
+        "INSERT INTO {0} ({1}) SELECT DISTINCT ON ({2}) {1} FROM {3} ORDER BY {2}, _lockstep_row_number DESC "
+        "ON CONFLICT ({2}) DO {4} {5}",
+        table.qualified_name, fmt::join(names, ", "), fmt::join(key_names, ", "), kStagingTable,
+        assignments.empty() ? "NOTHING" : "UPDATE SET", fmt::join(assignments, ", "));
+  }
+
+  void WriteRows(std::string_view lines) {
+    connection_.CopyIn(copy_statement_, lines);
+    if (upsert_statement_.empty()) return;
+    connection_.ExecuteStatement(upsert_statement_);
+    connection_.ExecuteStatement(fmt::format("TRUNCATE {}", kStagingTable));
+  }
+
+ private:
+  static constexpr const char* kStagingTable = "pg_temp._lockstep_rows";
+
+  PostgresConnection& connection_;
+  std::string copy_statement_;
+  std::string upsert_statement_;  // Empty without a primary key.
+};
+
+std::string RemovePartitionKeys(std::string_view segment) {
+  std::string lines;
+  for (ByteReader reader(segment); !reader.remaining().empty();) {
+    reader.ReadVarint();
+    lines += reader.ReadBytes(reader.remaining().find('\n') + 1);
+  }
+  return lines;
+}
+
+// `writer` is a PublisherOptions or a CompletenessMarker.
+void CheckHistory(const JdbcSinkOptions& sink, const MarkerRow& row, const auto& writer) {
+  const bool is_ancestor = writer.history.ContainsCheckpoint(row.last_checkpoint);
+  const PublishedMarker marker = row.ParseMarker();
+  if (is_ancestor && !marker.ConflictsWith(writer.history, writer.baseline)) return;
+  writer.confirm_ownership();  // A stale attempt does not know the branches of its successors.
+  if (is_ancestor) throw MakeConflictingMarkerError(sink.description, marker);
+  throw MakeDivergedHistoryError(sink.description, row.last_checkpoint);
+}
+
+// The table would hold other values than the query's, so `verify` could not tell them from wrong ones.
+void CheckColumnPrecision(const JdbcSinkOptions& sink, const PostgresTable& table) {
+  const auto column = std::ranges::find_if(table.columns, &PostgresColumn::rounds_values);
+  if (column == table.columns.end()) return;
+  const Field& field = sink.columns[column - table.columns.begin()];
+  throw JobError(
+      "column '{}' of {} has the type {}, which would round values of the declared type {}; give both the same number "
+      "of fraction digits",
+      field.name, sink.description, column->type_text, field.type.ToString());
+}
+
+class JdbcPublisher final : public SinkPublisher {
+ public:
+  JdbcPublisher(std::shared_ptr<const JdbcSinkOptions> sink, PublisherOptions options)
+      : sink_(std::move(sink)), options_(std::move(options)) {}
+
+  void Publish(const OutputUnit& unit) override {
+    if (unit.segment_loaders.empty()) return;
+    MarkerTable markers(*sink_, options_.stop_token);
+    CheckColumnPrecision(*sink_, markers.sink_table());
+    RecordCheckpoint(markers, unit.checkpoint_id);
+    if (!markers.BeginUnit(options_, unit)) return;
+    RowWriter writer(markers, sink_->key_columns);
+    for (const auto& load_segment : unit.segment_loaders) {
+      writer.WriteRows(unit.has_partition_keys ? RemovePartitionKeys(load_segment()) : load_segment());
+    }
+    markers.connection().ExecuteStatement("COMMIT");
+  }
+
+ private:
+  // Of two copies of a job that have diverged, only the first to record a checkpoint publishes rows.
+  void RecordCheckpoint(MarkerTable& markers, uint64_t checkpoint_id) const {
+    markers.UpdateRow(options_.job_id, [&](MarkerRow& row) {
+      if (options_.destination_id.value_or(row.destination_id) != row.destination_id) {
+        throw JobError(
+            "on the node of shard {}, {} is not the table that the leader claimed; give all nodes a 'url' of the same "
+            "database",
+            options_.shard_index, sink_->description);
+      }
+      CheckHistory(*sink_, row, options_);
+      if (row.last_checkpoint.checkpoint_id >= checkpoint_id) return false;
+      row.last_checkpoint = options_.history.IdentifyCheckpoint(checkpoint_id);
+      return true;
+    });
+  }
+
+  const std::shared_ptr<const JdbcSinkOptions> sink_;
+  const PublisherOptions options_;
+};
+
+class JdbcCommitter final : public SinkCommitter {
+ public:
+  explicit JdbcCommitter(std::shared_ptr<const JdbcSinkOptions> options) : options_(std::move(options)) {}
+
+  ClaimedDestination Claim(const SinkClaim& claim) const override {
+    MarkerTable markers(*options_);
+    CheckColumnPrecision(*options_, markers.sink_table());
+    if (claim.is_new) {
+      // Writing no rows finds a missing privilege or unique index before the job has output.
+      markers.connection().ExecuteStatement("BEGIN");
+      RowWriter(markers, options_->key_columns).WriteRows("");
+      markers.connection().ExecuteStatement("ROLLBACK");
+      markers.CreateRow(claim.job_id, claim.proposed_id);
+    }
+    const MarkerRow row = markers.ReadOwnRow(claim.job_id);
+    if (!claim.history.ContainsCheckpoint(row.last_checkpoint)) {
+      throw MakeDivergedHistoryError(options_->description, row.last_checkpoint);
+    }
+    return {.id = row.destination_id,
+            .has_rows = row.last_checkpoint.checkpoint_id > 0,
+            .markers = {row.ParseMarker()},
+            .description = options_->description};
+  }
+
+  void ValidateStaged(std::string_view staged_bytes) const override {
+    const size_t offset = staged_bytes.find('\0');
+    if (offset == std::string_view::npos) return;
+    staged_bytes.remove_prefix(staged_bytes.rfind('\n', offset) + 1);
+    throw JobError("{} cannot store a string with the character U+0000; remove it in the query. The row is: {}",
+                   options_->description, QuotePayload(staged_bytes.substr(0, staged_bytes.find('\n'))));
+  }
+
+  std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
+    return std::make_unique<JdbcPublisher>(options_, std::move(options));
+  }
+
+  bool FinalizeOutput(const PublishedOutput& output) const override {
+    MarkerTable(*options_).UpdateRow(output.job_id, [&](MarkerRow& row) {
+      const uint64_t checkpoint_id = std::min(output.checkpoint_id, row.last_checkpoint.checkpoint_id);
+      return output.history.ContainsCheckpoint(row.last_checkpoint) &&
+             std::exchange(row.published_checkpoint_id, checkpoint_id) < checkpoint_id;
+    });
+    return true;
+  }
+
+  void PublishCompleteness(const CompletenessMarker& marker) const override {
+    MarkerTable(*options_).UpdateRow(marker.job_id, [&](MarkerRow& row) {
+      const std::optional<nlohmann::json> object = EncodeNextMarker(marker, row.ParseMarker());
+      if (!object) return false;
+      CheckHistory(*options_, row, marker);
+      row.marker_json = object->dump();
+      return true;
+    });
+  }
+
+ private:
+  const std::shared_ptr<const JdbcSinkOptions> options_;
+};
+
+}  // namespace
+
+std::unique_ptr<SinkCommitter> CreateJdbcCommitter(std::shared_ptr<const JdbcSinkOptions> options) {
+  return std::make_unique<JdbcCommitter>(std::move(options));
+}
+
+}  // namespace lockstep

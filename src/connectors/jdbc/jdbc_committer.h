@@ -1,0 +1,10 @@
+#pragma once
+
+#include "connectors/jdbc/marker_table.h"
+
+namespace lockstep {
+
+// Publishes each OutputUnit in one transaction, with its entry in the unit table.
+std::unique_ptr<SinkCommitter> CreateJdbcCommitter(std::shared_ptr<const JdbcSinkOptions> options);
+
+}  // namespace lockstep

@@ -1,0 +1,132 @@
+#include "connectors/jdbc/jdbc_options.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <set>
+
+#include "connectors/jdbc/postgres_table.h"
+
+namespace lockstep {
+namespace {
+
+// libpq's keyword for each parameter of the JDBC driver that has one.
+const std::map<std::string, std::string> kKeywords = {{"ApplicationName", "application_name"},
+                                                      {"channelBinding", "channel_binding"},
+                                                      {"gssEncMode", "gssencmode"},
+                                                      {"password", "password"},
+                                                      {"sslcert", "sslcert"},
+                                                      {"sslkey", "sslkey"},
+                                                      {"sslmode", "sslmode"},
+                                                      {"sslpassword", "sslpassword"},
+                                                      {"sslrootcert", "sslrootcert"},
+                                                      {"user", "user"}};
+
+// These only tune the JDBC driver.
+const std::set<std::string> kIgnoredParameters = {"binaryTransfer", "connectTimeout",   "defaultRowFetchSize",
+                                                  "loginTimeout",   "prepareThreshold", "reWriteBatchedInserts",
+                                                  "stringtype",     "tcpKeepAlive"};
+
+std::string DecodeUrlText(std::string text) {
+  std::ranges::replace(text, '+', ' ');
+  const std::unique_ptr<char, decltype(&curl_free)> decoded(curl_easy_unescape(nullptr, text.c_str(), 0, nullptr),
+                                                            &curl_free);
+  return decoded.get();
+}
+
+void ApplyServerList(OptionReader& options, const std::string& servers, PostgresEndpoint& endpoint) {
+  static const RE2 kServer(R"((?:\[([^\]]+)\]|([\w.-]+))(?::(\d+))?)");
+  std::vector<std::string> hosts;
+  std::vector<std::string> ports;
+  for (const auto server : absl::StrSplit(servers, ',')) {
+    std::string address;
+    std::string name;
+    if (!RE2::FullMatch(std::string(server), kServer, &address, &name, &ports.emplace_back())) {
+      options.RefuseOption("url", "a server must be HOST or HOST:PORT; give credentials as 'username' and 'password'");
+    }
+    hosts.push_back(address + name);
+    if (ports.back().empty()) ports.back() = "5432";
+  }
+  endpoint.parameters["host"] = absl::StrJoin(hosts, ",");
+  endpoint.parameters["port"] = absl::StrJoin(ports, ",");
+  if (hosts.size() > 1) endpoint.parameters["target_session_attrs"] = "read-write";
+}
+
+void ApplyUrlParameter(OptionReader& options, const std::string& name, std::string value, PostgresEndpoint& endpoint) {
+  if (kKeywords.contains(name)) {
+    endpoint.parameters[kKeywords.at(name)] = value;
+  } else if (name == "ssl") {
+    if (value != "false") endpoint.parameters.try_emplace("sslmode", "verify-full");
+  } else if (name == "options") {
+    endpoint.parameters["options"] += ' ' + value;
+  } else if (name == "currentSchema") {
+    RE2::GlobalReplace(&value, R"([\s\\])", R"(\\\0)");
+    endpoint.parameters["options"] += " -c search_path=" + value;
+  } else if (name == "socketTimeout") {
+    uint32_t seconds = 0;
+    if (!absl::SimpleAtoi(value, &seconds)) options.RefuseOption("url", "socketTimeout must be a number of seconds");
+    endpoint.response_timeout = std::chrono::seconds(seconds);
+  } else if (!kIgnoredParameters.contains(name) && (name != "targetServerType" || value != "primary")) {
+    options.RefuseOption("url", fmt::format("its parameter '{}' is not supported", name));
+  }
+}
+
+void ReadUrl(OptionReader& options, JdbcOptions& jdbc) {
+  static const RE2 kUrl(R"(jdbc:postgresql:(?://([^/?]*)/)?([^/?]*)(?:\?(.*))?)");
+  std::string servers;
+  std::string database;
+  std::string query;
+  if (!RE2::FullMatch(options.GetRequiredString("url"), kUrl, &servers, &database, &query)) {
+    options.RefuseOption("url", "only PostgreSQL is supported, as jdbc:postgresql://HOST:PORT/DATABASE");
+  }
+  if (servers.empty()) servers = "localhost";
+  jdbc.database_url = fmt::format("postgresql://{}/{}", servers, database);
+  jdbc.endpoint.parameters = {{"application_name", "lockstep"},    {"client_encoding", "UTF8"},
+                              {"dbname", DecodeUrlText(database)}, {"keepalives_idle", "10"},
+                              {"keepalives_interval", "5"},        {"tcp_user_timeout", "30000"}};
+  ApplyServerList(options, servers, jdbc.endpoint);
+  for (const auto parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> entry = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    ApplyUrlParameter(options, entry.first, DecodeUrlText(entry.second), jdbc.endpoint);
+  }
+}
+
+}  // namespace
+
+JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role) {
+  const TableDefinition& table = options.table();
+  JdbcOptions jdbc{.table_name = options.GetRequiredString("table-name"), .columns = table.physical_columns};
+  jdbc.description = fmt::format("PostgreSQL table '{}' of {} `{}`", jdbc.table_name, role, table.name);
+  ReadUrl(options, jdbc);
+  // As in the JDBC driver, the URL takes precedence.
+  if (const auto user = options.FindString("username")) jdbc.endpoint.parameters.try_emplace("user", *user);
+  if (const auto password = options.FindString("password")) jdbc.endpoint.parameters.try_emplace("password", *password);
+  options.GetChoice("driver", {"org.postgresql.Driver"});
+  options.GetDurationMs("connection.max-retry-timeout", 0);
+  options.GetChoice("filter.handling.policy", {"always", "never"});
+  options.GetPrefixed("lookup.");
+  if (!table.metadata_columns.empty()) {
+    throw PlanError(table.location, "table '{}' has the metadata column '{}', but the connector 'jdbc' has no metadata",
+                    table.name, table.metadata_columns.front().name);
+  }
+  for (const Field& column : jdbc.columns) {
+    if (HasPostgresType(column.type)) continue;
+    throw PlanError(table.location,
+                    "column '{}' of table '{}' has the type {}, which the connector 'jdbc' does not support",
+                    column.name, table.name, column.type.ToString());
+  }
+  const std::string key_names = options.FindString("key.fields").value_or("");
+  for (const auto name : absl::StrSplit(key_names, ';', absl::SkipEmpty())) {
+    const auto column = std::ranges::find(jdbc.columns, std::string(name), &Field::name);
+    if (column == jdbc.columns.end())
+      options.RefuseOption("key.fields", "the name of a key column must not have a ';'");
+    jdbc.key_columns.push_back(static_cast<int>(column - jdbc.columns.begin()));
+  }
+  return jdbc;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,75 @@
+#include <re2/re2.h>
+#include <zlib.h>
+
+#include "connectors/jdbc/copy_format.h"
+#include "connectors/jdbc/jdbc_committer.h"
+#include "connectors/jdbc/jdbc_connector.h"
+#include "connectors/jdbc/jdbc_sink_reader.h"
+#include "connectors/line_staging.h"
+#include "connectors/sink_partitioner.h"
+
+namespace lockstep {
+namespace {
+
+std::string ExtractPrimaryKey(const std::vector<int>& key_columns, std::string_view line) {
+  std::string key;
+  for (const int column_index : key_columns) key.append(GetCopyField(line, column_index)).push_back('\t');
+  return key;
+}
+
+// Gives each primary key one writer, so that its rows arrive in order and no two writers wait for each other's locks.
+class PrimaryKeyPartitioner final : public SinkPartitioner {
+ public:
+  explicit PrimaryKeyPartitioner(std::vector<int> key_columns) : key_columns_(std::move(key_columns)) {}
+
+  uint32_t GetPartitionCount() const override { return kPartitionCount; }
+
+  std::string_view GetFirstRow(std::string_view staged_bytes) const override {
+    return staged_bytes.substr(0, staged_bytes.find('\n') + 1);
+  }
+
+  std::optional<uint32_t> ComputePartitionKey(std::string_view row, int /*node_index*/) const override {
+    const std::string key = ExtractPrimaryKey(key_columns_, row.substr(0, row.size() - 1));
+    return crc32_z(0, reinterpret_cast<const Bytef*>(key.data()), key.size()) % kPartitionCount;
+  }
+
+ private:
+  static constexpr uint32_t kPartitionCount = 8;
+
+  const std::vector<int> key_columns_;
+};
+
+JdbcSinkOptions ReadSinkOptions(OptionReader& options) {
+  JdbcSinkOptions sink{ReadJdbcOptions(options, "sink"),
+                       options.FindString("sink.marker-table").value_or("_lockstep_markers")};
+  // With the suffix of the unit table, the name must fit into PostgreSQL's 63 bytes.
+  if (!RE2::FullMatch(sink.marker_table_name, "[a-z_][a-z0-9_]{0,56}")) {
+    options.RefuseOption("sink.marker-table",
+                         "it must be a name of up to 57 lower-case letters, digits and underscores");
+  }
+  // Each checkpoint is one flush, and is retried until it succeeds.
+  options.GetInteger("sink.buffer-flush.max-rows", 0);
+  options.GetDurationMs("sink.buffer-flush.interval", 0);
+  options.GetInteger("sink.max-retries", 0);
+  options.GetInteger("sink.parallelism", 1);
+  return sink;
+}
+
+}  // namespace
+
+std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context) {
+  const auto options = std::make_shared<const JdbcSinkOptions>(ReadSinkOptions(context.options));
+  SinkProperties properties;
+  if (!options->key_columns.empty()) {
+    properties.partitioner = std::make_shared<PrimaryKeyPartitioner>(options->key_columns);
+    properties.extract_primary_key = std::bind_front(&ExtractPrimaryKey, options->key_columns);
+  }
+  return std::make_shared<Sink>(
+      std::move(properties),
+      [format = CreateCopyFormat(options->columns)] {
+        return std::make_unique<LineSinkEncoder>(format->CreateEncoder());
+      },
+      CreateJdbcCommitter(options), CreateJdbcSinkReader(options));
+}
+
+}  // namespace lockstep

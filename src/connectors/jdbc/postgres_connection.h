@@ -1,0 +1,75 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+struct pg_conn;
+struct pg_result;
+
+namespace lockstep {
+
+struct PostgresEndpoint {
+  std::map<std::string, std::string> parameters;  // By libpq's keyword. They can include a password.
+  std::chrono::seconds response_timeout{300};     // 0 disables it.
+
+  auto operator<=>(const PostgresEndpoint& other) const = default;
+};
+
+// The values of a result row as text. NULL is empty.
+using PostgresRow = std::vector<std::string>;
+
+// Borrows one of the few sessions that this process has with an endpoint. A thread must not hold two. Every call
+// blocks, and throws TransientError if a retry may succeed and JobError otherwise. The destructor aborts an open
+// transaction. Not thread-safe.
+class PostgresConnection {
+ public:
+  // `subject` starts each error message. A request to `stop_token` ends a wait with TransientError.
+  PostgresConnection(const PostgresEndpoint& endpoint, std::string subject, std::stop_token stop_token = {});
+  PostgresConnection(const PostgresConnection&) = delete;
+  PostgresConnection& operator=(const PostgresConnection&) = delete;
+  ~PostgresConnection();
+
+  // Runs one statement, in which $1 is the first of `parameters`.
+  std::vector<PostgresRow> ExecuteStatement(const std::string& statement,
+                                            const std::vector<std::string>& parameters = {});
+
+  // Runs a COPY FROM STDIN with `text` as its input.
+  void CopyIn(const std::string& statement, std::string_view text);
+
+  // Runs a COPY TO STDOUT, and calls `consume` with each row and its line feed.
+  void CopyOut(const std::string& statement, const std::function<void(std::string_view line)>& consume);
+
+ private:
+  class Pool;
+  struct HandleDeleter {
+    void operator()(pg_conn* session) const;
+    void operator()(pg_result* result) const;
+    void operator()(Pool* pool) const;  // Releases the slot.
+  };
+  using Session = std::unique_ptr<pg_conn, HandleDeleter>;
+  using Result = std::unique_ptr<pg_result, HandleDeleter>;
+
+  void OpenSession(const PostgresEndpoint& endpoint);
+  void SendStatement(const std::string& statement, const std::vector<std::string>& parameters);
+  Result ReceiveResult();
+  void FlushOutput();
+  void ReceiveInput(int16_t poll_events);
+  void WaitForSocket(int16_t poll_events, std::chrono::seconds timeout) const;
+  void CheckStopRequest() const;
+  [[noreturn]] void ThrowSessionError() const;
+  [[noreturn]] void ThrowError(std::string_view sql_state, std::string_view message) const;
+
+  const std::string subject_;
+  const std::stop_token stop_token_;
+  const std::chrono::seconds response_timeout_;
+  std::unique_ptr<Pool, HandleDeleter> pool_;
+  Session session_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,103 @@
+#include "connectors/jdbc/postgres_table.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+using enum TypeKind;
+
+constexpr int kMaxTimestampPrecision = 6;
+
+// The PostgreSQL types that a column of each kind may have. It is read as the first. A STRING may have any type.
+const std::map<TypeKind, std::vector<std::string_view>> kTypeNames = {{kBoolean, {"bool"}},
+                                                                      {kTinyInt, {"int8", "int4", "int2", "numeric"}},
+                                                                      {kSmallInt, {"int8", "int4", "int2", "numeric"}},
+                                                                      {kInt, {"int8", "int4", "int2", "numeric"}},
+                                                                      {kBigInt, {"int8", "int4", "int2", "numeric"}},
+                                                                      {kFloat, {"float4"}},
+                                                                      {kDouble, {"float8"}},
+                                                                      {kDecimal, {"numeric", "int8", "int4", "int2"}},
+                                                                      {kString, {"text"}},
+                                                                      {kBytes, {"bytea"}},
+                                                                      {kDate, {"date"}},
+                                                                      {kTime, {"time"}},
+                                                                      {kTimestamp, {"timestamp", "timestamptz"}},
+                                                                      {kTimestampLtz, {"timestamp", "timestamptz"}}};
+
+struct CatalogColumn {
+  std::string quoted_name;
+  std::string type_text;
+  std::string type_name;  // Of the base type, if the column has a domain.
+  int type_modifier = -1;
+};
+
+bool RoundsValues(const CatalogColumn& column, const DataType& type) {
+  if (type.kind == kDecimal && column.type_name != "numeric") return type.scale > 0;
+  if (column.type_modifier < 0 || type.kind == kString) return false;
+  // The modifier of a numeric is 4 more than a number whose low 11 bits are the signed scale.
+  if (column.type_name == "numeric") return (((column.type_modifier - 4) & 0x7ff) ^ 0x400) - 0x400 < type.scale;
+  return type.IsTimestamp() && column.type_modifier < type.precision;
+}
+
+std::string FormatReadExpression(const CatalogColumn& column, const DataType& type) {
+  if (type.kind == kString) return column.quoted_name;  // A cast would remove the padding of a char(n).
+  // A cast would round a fraction, which the decoder refuses instead.
+  if (type.IsInteger() && column.type_name == "numeric") return fmt::format("trim_scale({})", column.quoted_name);
+  return fmt::format("{}::{}", column.quoted_name, kTypeNames.at(type.kind).front());
+}
+
+std::map<std::string, CatalogColumn> ListColumns(PostgresConnection& connection, const std::string& qualified_name) {
+  std::map<std::string, CatalogColumn> columns;
+  for (const PostgresRow& row : connection.ExecuteStatement(
+           "SELECT attname, quote_ident(attname), format_type(atttypid, atttypmod), coalesce(base.typname, "
+           "own.typname), "
+           "greatest(atttypmod, own.typtypmod) FROM pg_attribute JOIN pg_type own ON own.oid = atttypid "
+           "LEFT JOIN pg_type base ON base.oid = own.typbasetype WHERE attrelid = $1::regclass AND attnum > 0",
+           {qualified_name})) {
+    columns[row[0]] = {row[1], row[2], row[3], std::stoi(row[4])};
+  }
+  return columns;
+}
+
+}  // namespace
+
+std::string PostgresTable::FormatSelect() const {
+  std::vector<std::string> expressions(columns.size());
+  std::ranges::transform(columns, expressions.begin(), &PostgresColumn::read_expression);
+  return fmt::format("SELECT {} FROM {}", fmt::join(expressions, ", "), qualified_name);
+}
+
+bool HasPostgresType(const DataType& type) {
+  return kTypeNames.contains(type.kind) && (!type.IsTimestamp() || type.precision <= kMaxTimestampPrecision);
+}
+
+PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options) {
+  const std::vector<PostgresRow> names = connection.ExecuteStatement(
+      "SELECT relnamespace::regnamespace, quote_ident(relname) FROM pg_class WHERE oid = to_regclass($1)",
+      {options.table_name});
+  if (names.empty()) throw JobError("{} does not exist in {}", options.description, options.database_url);
+  PostgresTable table{.schema_name = names[0][0], .qualified_name = names[0][0] + '.' + names[0][1]};
+  const std::map<std::string, CatalogColumn> columns = ListColumns(connection, table.qualified_name);
+  for (const Field& field : options.columns) {
+    // Flink does not quote names, so the server converts them to lower case.
+    auto entry = columns.find(absl::AsciiStrToLower(field.name));
+    if (entry == columns.end()) entry = columns.find(field.name);
+    if (entry == columns.end()) throw JobError("{} has no column '{}'", options.description, field.name);
+    const CatalogColumn& column = entry->second;
+    const std::vector<std::string_view>& type_names = kTypeNames.at(field.type.kind);
+    if (field.type.kind != kString && std::ranges::count(type_names, column.type_name) == 0) {
+      throw JobError("column '{}' of {} has the type {}, but its declared type {} needs {}; change one of them",
+                     field.name, options.description, column.type_text, field.type.ToString(),
+                     fmt::join(type_names, " or "));
+    }
+    table.columns.push_back({column.quoted_name, column.type_text, FormatReadExpression(column, field.type),
+                             RoundsValues(column, field.type)});
+  }
+  return table;
+}
+
+}  // namespace lockstep

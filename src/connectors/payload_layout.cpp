@@ -1,0 +1,26 @@
+#include "connectors/payload_layout.h"
+
+#include <numeric>
+
+#include "connectors/jdbc/copy_format.h"
+#include "connectors/kafka/message_layout.h"
+
+namespace lockstep {
+namespace {
+
+PayloadLayout CreateWholeRowLayout(const TableDefinition& table, std::shared_ptr<const Format> format) {
+  PayloadLayout layout{std::move(format), std::vector<int>(table.physical_columns.size())};
+  std::iota(layout.column_indexes.begin(), layout.column_indexes.end(), 0);
+  return layout;
+}
+
+}  // namespace
+
+PayloadLayout DescribeSinkPayload(const TableDefinition& table) {
+  OptionReader options(table);
+  if (options.FindString("connector") == "jdbc")
+    return CreateWholeRowLayout(table, CreateCopyFormat(table.physical_columns));
+  return ReadMessageLayout(options).value;
+}
+
+}  // namespace lockstep
