@@ -18,11 +18,12 @@ std::vector<ObjectInfo> ListNewestFirst(ObjectStore& store, const std::string& p
 }  // namespace
 
 size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
-                               uint64_t checkpoint_id, const std::set<std::string>& referenced_keys) {
+                               uint64_t checkpoint_id,
+                               const std::function<bool(const std::string& key)>& is_referenced) {
   const std::string first_later_key = GetPartKey(job_id, shard_index, attempt_id, checkpoint_id + 1, 0);
   size_t remaining_count = 0;
   for (const ObjectInfo& object : ListNewestFirst(store, GetPartPrefix(job_id, shard_index))) {
-    if (object.key < first_later_key && !referenced_keys.contains(object.key)) {
+    if (object.key < first_later_key && !is_referenced(object.key)) {
       store.Delete(object.key);
     } else {
       ++remaining_count;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <functional>
 #include <string>
 
 #include "checkpoint/checkpoint.pb.h"
@@ -11,10 +11,11 @@
 // to objects with greater keys, so the calls are safe however late they run. They block.
 namespace lockstep {
 
-// Deletes the shard's parts up to `checkpoint_id` of `attempt_id`, and of earlier attempts, except `referenced_keys`.
+// Deletes the shard's parts up to `checkpoint_id` of `attempt_id`, and of earlier attempts, unless `is_referenced`.
 // Returns the number of objects that remain.
 size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
-                               uint64_t checkpoint_id, const std::set<std::string>& referenced_keys);
+                               uint64_t checkpoint_id,
+                               const std::function<bool(const std::string& key)>& is_referenced);
 
 // Deletes what attempts before `attempt_id` wrote to the shard for checkpoints that were never saved. The log must say
 // that `attempt_id` resumes from `checkpoint_id`.

@@ -10,11 +10,6 @@
 namespace lockstep {
 namespace {
 
-template <typename Message>
-KeyGroupRange GetKeyGroups(const Message& message) {
-  return {message.key_group_begin(), message.key_group_end()};
-}
-
 AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
   AppendProgress progress{{stored.clock(), stored.tick_first_offset(), stored.timestamp_shift_ms()}, stored.is_idle()};
   if (!stored.has_table()) return progress;
@@ -65,6 +60,8 @@ void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress&
   }
 }
 
+}  // namespace
+
 PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
   PartitionState state{.table_index = progress.table_index(),
                        .partition_index = progress.partition_index(),
@@ -100,19 +97,6 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
   return state;
 }
 
-ShardState<BlockLoader> DecodeShard(const std::shared_ptr<ObjectStore>& store, const proto::Shard& shard) {
-  ShardState<BlockLoader> state{.state_id = shard.state_id(),
-                                .key_groups = GetKeyGroups(shard),
-                                .watermark = shard.watermark(),
-                                .has_due_work = shard.has_due_work()};
-  for (const proto::Extent& block : shard.blocks()) {
-    state.blocks.emplace_back([store, block] { return ReadExtent(*store, block); });
-  }
-  return state;
-}
-
-}  // namespace
-
 proto::Manifest ReadManifest(ObjectStore& store, const std::string& key) {
   proto::Manifest manifest;
   if (!ReadStoredMessage(store, key, manifest)) {
@@ -127,32 +111,6 @@ proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& r
     throw JobError("store object '{}' is corrupt: its index cannot be parsed", reference.index().key());
   }
   return index;
-}
-
-RestoredState LoadRestoredState(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-                                std::span<const KeyGroupRange> key_groups) {
-  const auto is_needed = [&](KeyGroupRange stored) {
-    return std::ranges::any_of(key_groups, std::bind_front(&KeyGroupRange::Overlaps, stored));
-  };
-  // The range of a part also includes the gaps between the ranges of its writer.
-  std::set<uint32_t> writer_indexes;
-  if (manifest.has_placement()) {
-    const KeyGroupMap writers = DecodeKeyGroupMap(manifest.placement());
-    for (const auto& [range, node_index] : writers.entries()) {
-      if (is_needed(range)) writer_indexes.insert(node_index);
-    }
-  }
-  RestoredState state{.checkpoint_id = manifest.checkpoint_id()};
-  for (const auto& progress : manifest.progress()) state.partitions.push_back(DecodePartitionState(progress));
-  for (const proto::PartReference& part : manifest.parts()) {
-    if (manifest.has_placement() ? !writer_indexes.contains(part.shard_index()) : !is_needed(GetKeyGroups(part)))
-      continue;
-    const proto::PartIndex index = ReadPartIndex(*store, part);
-    for (const proto::Shard& shard : index.shards()) {
-      if (is_needed(GetKeyGroups(shard))) state.shards.push_back(DecodeShard(store, shard));
-    }
-  }
-  return state;
 }
 
 KeyGroupMap DecodeKeyGroupMap(const proto::Placement& placement) {

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -26,12 +25,9 @@ inline bool IsRestored(const proto::JobRecord& job, const proto::Manifest& manif
 
 proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& reference);
 
-// Reads the indexes of the parts that overlap `key_groups`. Blocks are read when their loaders are called.
-RestoredState LoadRestoredState(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-                                std::span<const KeyGroupRange> key_groups);
-
 KeyGroupMap DecodeKeyGroupMap(const proto::Placement& placement);
 
+PartitionState DecodePartitionState(const proto::PartitionProgress& progress);
 proto::PartitionProgress EncodePartitionState(const PartitionState& state);
 
 std::vector<PartitionInfo> DecodePartitions(const google::protobuf::RepeatedPtrField<proto::Partition>& stored);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -12,6 +10,7 @@
 
 #include "checkpoint/checkpoint.pb.h"
 #include "checkpoint/sorted_run.h"
+#include "checkpoint/state_appender.h"
 #include "runtime/snapshot.h"
 #include "store/object_store.h"
 #include "store/upload_queue.h"
@@ -30,9 +29,7 @@ struct SavedPart {
   proto::PartIndex index;
   std::set<std::string> state_keys;  // The objects that a restore reads.
   uint64_t written_bytes = 0;
-  uint64_t live_state_bytes = 0;
-  uint64_t retained_bytes = 0;  // The size of the objects of earlier checkpoints among `state_keys`, less live blocks.
-  uint32_t retained_checkpoint_count = 0;
+  uint64_t stored_state_bytes = 0;  // Including the dead bytes of its objects.
 };
 
 // Writes the parts of one node in one attempt. A part is one object unless it exceeds `max_object_bytes`, which also
@@ -41,7 +38,7 @@ class PartWriter {
  public:
   // Without `uploads`, it writes one object at a time.
   PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
-             size_t max_object_bytes, std::unique_ptr<UploadQueue> uploads = nullptr);
+             size_t max_object_bytes, std::unique_ptr<UploadQueue> uploads = nullptr, StoredState restored = {});
 
   // Starts to write output ahead of the snapshot of `checkpoint_id`.
   void WriteOutput(uint64_t checkpoint_id, OutputBuffers output);
@@ -50,17 +47,10 @@ class PartWriter {
   SavedPart WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output);
 
  private:
-  struct StoredObject {
-    uint64_t checkpoint_id = 0;
-    uint64_t size = 0;
-  };
-
   void AppendPieces(uint64_t checkpoint_id, std::map<int, std::vector<std::string>> output);
   void AppendRuns(uint64_t checkpoint_id, std::map<int, std::vector<SortedRun>> output);
-  void AppendShards(NodeSnapshot& snapshot, proto::PartIndex& index);
   proto::Extent AppendExtent(uint64_t checkpoint_id, std::span<std::string> pieces);
   void FlushObject(bool is_last_of_part = false);
-  void MeasureRetention(uint64_t checkpoint_id, SavedPart& part);
 
   std::shared_ptr<ObjectStore> store_;
   std::string job_id_;
@@ -68,15 +58,15 @@ class PartWriter {
   uint64_t attempt_id_;
   size_t max_object_bytes_;
   std::unique_ptr<UploadQueue> uploads_;
+  StateAppender state_appender_;
 
   uint64_t object_count_ = 0;
   std::string open_key_;
   std::vector<std::string> open_pieces_;
   uint64_t open_size_ = 0;
 
-  std::map<std::string, StoredObject> objects_;
-  std::map<uint64_t, std::map<int, proto::StagedOutput>> outputs_;  // By checkpoint id and destination.
-  absl::flat_hash_map<uint64_t, proto::Extent> previous_blocks_;    // By block id.
+  std::map<uint64_t, std::map<std::string, uint64_t>> object_sizes_;  // By checkpoint id and key.
+  std::map<uint64_t, std::map<int, proto::StagedOutput>> outputs_;    // By checkpoint id and destination.
 };
 
 }  // namespace lockstep

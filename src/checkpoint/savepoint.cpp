@@ -59,9 +59,15 @@ class CheckpointCopier {
   void CopyPart(proto::PartReference& part, bool is_state) {
     proto::PartIndex index = ReadPartIndex(source_, part);
     is_state ? index.clear_outputs() : index.clear_shards();
+    index.clear_object_shares();
+    const auto copy_extent = [&](proto::Extent& extent) {
+      StoreExtent(part.shard_index(), extent, [&] { return ReadExtent(source_, extent); });
+    };
     const auto copy_extents = [&](auto& extents) {
-      for (proto::Extent& extent : extents)
-        StoreExtent(part.shard_index(), extent, [&] { return ReadExtent(source_, extent); });
+      for (proto::Extent& extent : extents) {
+        copy_extent(extent);
+        if (extent.has_object()) copy_extent(*extent.mutable_object());
+      }
     };
     for (proto::Shard& shard : *index.mutable_shards()) copy_extents(*shard.mutable_blocks());
     for (proto::StagedOutput& output : *index.mutable_outputs()) copy_extents(*output.mutable_segments());
@@ -160,7 +166,9 @@ uint64_t VerifySavepoint(ObjectStore& savepoint_store, const proto::Savepoint& s
   for (const proto::PartReference& part : savepoint.manifest().parts()) {
     const proto::PartIndex index = ReadPartIndex(savepoint_store, part);
     for (const proto::Shard& shard : index.shards()) {
-      for (const proto::Extent& block : shard.blocks()) state_bytes += ReadExtent(savepoint_store, block).size();
+      for (const proto::Extent& block : shard.blocks()) {
+        state_bytes += ReadExtent(savepoint_store, block).size() + ReadExtent(savepoint_store, block.object()).size();
+      }
     }
   }
   for (const proto::PendingCheckpoint& pending : savepoint.manifest().pending()) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 
+#include "checkpoint/state_reader.h"
 #include "runtime/spill/block_entry.h"
 
 namespace lockstep {
@@ -17,12 +18,12 @@ KeyGroupRange GetSingleKeyGroup(const std::string& state_id) {
   return {key_group, key_group + 1};
 }
 
-ShardState<BlockLoader> ConvertShard(ShardState<BlockLoader> shard, const OperatorStep& step) {
+ShardState<RestoredBlock> ConvertShard(ShardState<RestoredBlock> shard, const OperatorStep& step) {
   shard.state_id = GetBaseStateId(step.state_id);
   shard.key_groups = step.distribution == Distribution::kHash ? KeyGroupRange{} : GetSingleKeyGroup(shard.state_id);
   shard.watermark = kMinWatermark;  // The operator's inputs may lag behind those of the former one.
-  for (BlockLoader& load_block : shard.blocks) {
-    load_block = [load_former_block = std::move(load_block), convert_block = step.former_state->convert_block] {
+  for (RestoredBlock& stored : shard.blocks) {
+    stored = {[load_former_block = std::move(stored.load), convert_block = step.former_state->convert_block] {
       std::string bytes;
       ReadEntries(load_former_block(), [&](int input_index, const StateBlock& block) {
         LOCKSTEP_CHECK(input_index == kStateEntry, "a single instance has logged rows for input {}", input_index);
@@ -30,7 +31,7 @@ ShardState<BlockLoader> ConvertShard(ShardState<BlockLoader> shard, const Operat
           WriteEntry(kStateEntry, *converted, bytes);
       });
       return bytes;
-    };
+    }};
   }
   return shard;
 }
@@ -48,8 +49,9 @@ void AddMigratedStates(const std::shared_ptr<ObjectStore>& store, const proto::M
   for (const auto& [former_id, steps] : steps_by_former_id) {
     const auto is_migrated = [&](const auto& shard) { return steps.contains(GetBaseStateId(shard.state_id)); };
     if (std::ranges::any_of(state.shards, is_migrated)) continue;
-    const RestoredState former_state = LoadRestoredState(store, manifest, std::array{GetSingleKeyGroup(former_id)});
-    for (const ShardState<BlockLoader>& shard : former_state.shards) {
+    const RestoredState former_state =
+        OpenCheckpoint(store, manifest, std::array{GetSingleKeyGroup(former_id)}).restored;
+    for (const ShardState<RestoredBlock>& shard : former_state.shards) {
       if (shard.state_id != former_id) continue;
       for (const auto& [state_id, step] : steps) state.shards.push_back(ConvertShard(shard, *step));
     }

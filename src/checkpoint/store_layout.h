@@ -41,6 +41,10 @@ inline std::string GetPartPrefix(std::string_view job_id, int shard_index) {
   return fmt::format("{}{}/", GetPartPrefix(job_id), shard_index);
 }
 
+inline int ParseShardIndex(std::string_view job_id, const std::string& part_key) {
+  return std::stoi(part_key.substr(GetPartPrefix(job_id).size()));
+}
+
 inline std::string GetPartKey(std::string_view job_id, int shard_index, uint64_t attempt_id, uint64_t checkpoint_id,
                               uint64_t object_index) {
   return fmt::format("{}{:012}-{:012}-{}", GetPartPrefix(job_id, shard_index), attempt_id, checkpoint_id, object_index);

@@ -55,10 +55,14 @@ bool ReadStoredMessage(ObjectStore& store, const std::string& key, google::proto
   return bytes.has_value();
 }
 
+void ThrowMissingObject(const std::string& key) {
+  throw JobError("store object '{}' is missing, but the checkpoint refers to it", key);
+}
+
 std::string ReadExtent(ObjectStore& store, const proto::Extent& extent) {
   if (extent.size() == 0) return {};
   std::optional<std::string> bytes = store.ReadRange(extent.key(), extent.offset(), extent.size());
-  if (!bytes) throw JobError("store object '{}' is missing, but the checkpoint refers to it", extent.key());
+  if (!bytes) ThrowMissingObject(extent.key());
   if (ComputeChecksum(*bytes) != extent.checksum()) {
     throw JobError("store object '{}' is corrupt: the {} bytes at offset {} do not match their checksum", extent.key(),
                    extent.size(), extent.offset());

@@ -36,4 +36,6 @@ bool ReadStoredMessage(ObjectStore& store, const std::string& key, google::proto
 // Throws JobError if the object is missing or the checksum differs.
 std::string ReadExtent(ObjectStore& store, const proto::Extent& extent);
 
+[[noreturn]] void ThrowMissingObject(const std::string& key);
+
 }  // namespace lockstep

@@ -28,6 +28,7 @@ class InnerStateWriter final : public StateWriter {
   explicit InnerStateWriter(StateWriter& writer) : writer_(writer) {}
 
   bool Reuse(uint64_t block_id) override { return writer_.Reuse(block_id); }
+  bool ReuseRestored(uint64_t restored_id) override { return writer_.ReuseRestored(restored_id); }
 
   void Add(uint64_t block_id, StateBlock block) override { writer_.Add(block_id, AddTag(std::move(block))); }
 
@@ -180,7 +181,8 @@ class ReorderingOperator final : public Operator {
   void Restore(const StateBlock& block) override {
     LOCKSTEP_CHECK(!block.header.empty(), "a block of {} rows has no header", block.rows.row_count);
     if (block.header.back() == kInnerBlockTag) {
-      inner_operator_->Restore({block.header.substr(0, block.header.size() - 1), block.rows});
+      inner_operator_->Restore(
+          {block.header.substr(0, block.header.size() - 1), block.rows, block.object, block.restored_id});
       return;
     }
     if (block.rows.row_count == 0) return;

@@ -43,15 +43,14 @@ CutCoordinator::CutCoordinator(size_t pipeline_count, int node_count, Duration c
       last_pipelines_(pipeline_count),
       current_interval_(epoch_interval_) {}
 
-void CutCoordinator::RequestCheckpoint(bool rewrites_all_blocks) { checkpoint_request_ = rewrites_all_blocks; }
+void CutCoordinator::RequestCheckpoint() { has_checkpoint_request_ = true; }
 
 std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Duration now) {
   const bool is_blocked = report.Has(EpochReport::kIsBlocked);
   EpochPlan plan{.pipelines = last_pipelines_,
                  .consumes_input = !is_blocked && !report.Has(EpochReport::kIsOverloaded),
                  .fires_windows = !is_blocked,
-                 .is_checkpoint = checkpoint_request_.has_value(),
-                 .rewrites_all_blocks = checkpoint_request_.value_or(false),
+                 .is_checkpoint = has_checkpoint_request_,
                  .is_final = !report.Has(EpochReport::kIsUnfinished),
                  .median_wall_time_ms = report.ComputeMedianWallTimeMs()};
   bool has_ended = true;
@@ -97,7 +96,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
   last_epoch_time_ = now;
   next_epoch_time_ = now + current_interval_;
   last_pipelines_ = plan.pipelines;
-  checkpoint_request_.reset();
+  has_checkpoint_request_ = false;
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {
     const std::vector<StepSummary>& steps = report.pipelines[index].steps;
     PipelinePlan& pipeline = plan.pipelines[index];

@@ -16,8 +16,8 @@ class CutCoordinator {
   // The longest that a live record waits for its epoch while cuts advance.
   Duration epoch_interval() const { return epoch_interval_; }
 
-  void RequestCheckpoint(bool rewrites_all_blocks);
-  bool has_checkpoint_request() const { return checkpoint_request_.has_value(); }
+  void RequestCheckpoint();
+  bool has_checkpoint_request() const { return has_checkpoint_request_; }
 
   // Returns the next epoch, or std::nullopt if it is not due before `next_epoch_time`.
   std::optional<EpochPlan> PlanEpoch(const EpochReport& report, Duration now);
@@ -27,7 +27,7 @@ class CutCoordinator {
   const Duration epoch_interval_;
   const Duration idle_epoch_interval_;
   std::vector<PipelinePlan> last_pipelines_;
-  std::optional<bool> checkpoint_request_;  // Holds `rewrites_all_blocks`.
+  bool has_checkpoint_request_ = false;
   Duration last_activity_time_{};
   Duration last_epoch_time_{};
   Duration next_epoch_time_{};

@@ -75,9 +75,7 @@ class EpochProtocol {
     }
   }
 
-  void RequestCheckpoint(bool rewrites_all_blocks) LOCKSTEP_IN_EVENT {
-    coordinator_.RequestCheckpoint(rewrites_all_blocks);
-  }
+  void RequestCheckpoint() LOCKSTEP_IN_EVENT { coordinator_.RequestCheckpoint(); }
 
   void SetOutputBlocked(bool is_blocked) LOCKSTEP_IN_EVENT {
     executor_.SetOutputBlocked(is_blocked);
@@ -292,9 +290,8 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
                               LOCKSTEP_IN_EVENT mutable { protocol_->ReceiveFrame(node_index, std::move(frame)); });
   }
 
-  void RequestCheckpoint(bool rewrites_all_blocks) override {
-    scheduler_->PostEvent([this, rewrites_all_blocks]()
-                              LOCKSTEP_IN_EVENT { protocol_->RequestCheckpoint(rewrites_all_blocks); });
+  void RequestCheckpoint() override {
+    scheduler_->PostEvent([this]() LOCKSTEP_IN_EVENT { protocol_->RequestCheckpoint(); });
   }
 
   void SetOutputBlocked(bool is_blocked) override {

@@ -79,8 +79,7 @@ class Engine {
 
   // On node 0: makes the next cut a checkpoint, so that every node calls SaveSnapshot with the next checkpoint id.
   // Call it only after the previous checkpoint is saved. A checkpoint that cannot be saved must end the attempt.
-  // With `rewrites_all_blocks` no snapshot refers to an earlier block.
-  virtual void RequestCheckpoint(bool rewrites_all_blocks) = 0;
+  virtual void RequestCheckpoint() = 0;
 
   // While any node's output is blocked, no node consumes input or fires windows. Checkpoints continue.
   virtual void SetOutputBlocked(bool is_blocked) = 0;

@@ -6,9 +6,8 @@
 namespace lockstep {
 namespace {
 
-constexpr std::array kPlanFlags = {
-    &EpochPlan::consumes_input, &EpochPlan::fires_windows, &EpochPlan::is_checkpoint, &EpochPlan::rewrites_all_blocks,
-    &EpochPlan::is_final,       &EpochPlan::is_draining,   &EpochPlan::holds_results};
+constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires_windows, &EpochPlan::is_checkpoint,
+                                   &EpochPlan::is_final,       &EpochPlan::is_draining,   &EpochPlan::holds_results};
 
 // Bounds the size of reports and plans on sparse input.
 constexpr size_t kMaxStepCount = 32768;

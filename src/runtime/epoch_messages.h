@@ -139,7 +139,6 @@ struct EpochPlan {
   bool consumes_input = true;
   bool fires_windows = true;
   bool is_checkpoint = false;
-  bool rewrites_all_blocks = false;
   bool is_final = false;
   bool is_draining = false;    // Input is paused until all due results are emitted and all shared logs are replayed.
   bool holds_results = false;  // Shared logs are replayed, and no due result is emitted.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "formats/format.h"
 #include "runtime/outlier_ranges.h"
 #include "state/key_hash.h"
+#include "state/state_block.h"
 #include "types/marker_bound.h"
 #include "types/order_key.h"
 
@@ -109,8 +111,10 @@ inline const TableProgress* FindTableProgress(const std::vector<PartitionState>&
 
 struct SnapshotBlock {
   uint64_t block_id = 0;  // Unique within the node's attempt, and tied to one content.
-  // Returns the block's bytes; call it once, on a blocking thread. It is empty if the previous snapshot had this block.
+  // Returns the block's bytes; call it once, on a blocking thread. It is empty if the previous snapshot had this block,
+  // or, in an attempt's first snapshot, if the block is restored.
   std::function<std::string()> serialize;
+  std::shared_ptr<const StateObject> object;  // Only with `serialize`.
 };
 
 // The state of one operator for a range of key groups.
@@ -123,6 +127,7 @@ struct ShardState {
   bool is_spilled_and_not_due = false;
   std::vector<Block> blocks;
   bool has_shared_log = false;  // The blocks include logged input rows of an OperatorStep that `is_shareable`.
+  size_t key_column_count = 0;  // Of the blocks' rows. Only in a snapshot.
 };
 
 // One node's part of a checkpoint.
@@ -144,13 +149,22 @@ struct NodeSnapshot {
   Duration barrier_delay{};  // From the arrival of the checkpoint's cut until the last shard's snapshot.
 };
 
-// Returns the bytes that SnapshotBlock::serialize gave. Blocks; throws TransientError or JobError.
-using BlockLoader = std::function<std::string()>;
+// An engine numbers its own blocks from 1.
+inline constexpr uint64_t kFirstRestoredBlockId = uint64_t{1} << 63;
+
+struct RestoredBlock {
+  // Returns the bytes that SnapshotBlock::serialize gave. Blocks; throws TransientError or JobError.
+  std::function<std::string()> load;
+  std::shared_ptr<const StateObject> object;
+  KeyGroupRange key_groups;       // Only rows in both this range and the shard's are part of the state.
+  bool has_foreign_rows = false;  // There may be others.
+  uint64_t block_id = 0;          // By which the attempt's first snapshot can name the block; 0 if it cannot.
+};
 
 // What a node needs of a checkpoint. Both lists are empty for a new job.
 struct RestoredState {
-  std::vector<PartitionState> partitions;       // Of every node.
-  std::vector<ShardState<BlockLoader>> shards;  // At least those that overlap the node's key groups.
+  std::vector<PartitionState> partitions;         // Of every node.
+  std::vector<ShardState<RestoredBlock>> shards;  // At least those that overlap the node's key groups.
   uint64_t checkpoint_id = 0;
 };
 

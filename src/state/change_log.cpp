@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kBlockRowCount = 16384;
 // Bounds the small blocks that a slowly changing table accumulates.
 constexpr size_t kMaxExtraBlockCount = 32;
+// A block keeps only some of its rows when its key groups are divided among nodes.
+constexpr size_t kMinRestoredBlockRowCount = kBlockRowCount / 32;
 // Takes about 30 microseconds to export.
 constexpr size_t kPieceSlotCount = 1024;
 
@@ -63,17 +65,29 @@ size_t ChangeLog::CountChangedSlots(size_t slot_count) const {
   return count;
 }
 
+void ChangeLog::RestoreBlock(const StateBlock& block, const std::function<size_t()>& load_rows) {
+  LOCKSTEP_CHECK(block_ids_.empty() && !has_changes_, "a table with {} written blocks is restored", block_ids_.size());
+  written_slot_count_ = 0;  // Disables MarkChanged.
+  written_slot_count_ = load_rows();
+  written_row_count_ += block.rows.row_count;
+  changed_bits_.resize(written_slot_count_ / 64 + 1);
+  restored_ids_.push_back(block.restored_id);
+}
+
 void ChangeLog::Write(size_t slot_count, const std::function<BlockFactory()>& share_table, uint64_t& next_block_id,
                       StateWriter& writer) {
   if (has_changes_) changed_bits_.back() &= (uint64_t{1} << written_slot_count_ % 64) - 1;
   size_t changed_count = CountChangedSlots(slot_count);
   const bool is_log_short = written_row_count_ + changed_count <= 2 * slot_count &&
-                            block_ids_.size() <= kMaxExtraBlockCount + 2 * slot_count / kBlockRowCount;
+                            block_ids_.size() <= kMaxExtraBlockCount + 2 * slot_count / kBlockRowCount &&
+                            restored_ids_.size() <= 2 * kMaxExtraBlockCount + slot_count / kMinRestoredBlockRowCount;
   const bool is_log_useful = changed_count == 0 || (is_log_short && changed_count <= GetMaxChangedCount(slot_count));
   // If only some blocks can be reused, they stay in this snapshot, and the full table replaces their rows.
-  if (is_log_useful && std::ranges::all_of(block_ids_, [&](uint64_t block_id) { return writer.Reuse(block_id); })) {
+  if (is_log_useful && std::ranges::all_of(restored_ids_, std::bind_front(&StateWriter::ReuseRestored, &writer)) &&
+      std::ranges::all_of(block_ids_, [&](uint64_t block_id) { return writer.Reuse(block_id); })) {
     if (changed_count == 0) return;
   } else {
+    restored_ids_.clear();
     block_ids_.clear();
     changed_count = slot_count;
     written_slot_count_ = written_row_count_ = 0;

@@ -34,7 +34,7 @@ class ChangeLog {
 
   // Includes Unpin. Slots that were added since the last snapshot count as changed without this call.
   void MarkChanged(std::span<const uint32_t> slots) {
-    if (block_ids_.empty()) return;
+    if (written_slot_count_ == 0) return;
     Unpin(slots);
     has_changes_ = true;
     if (is_mostly_changed_) return;
@@ -47,6 +47,10 @@ class ChangeLog {
     unchecked_mark_count_ += slots.size();
     if (unchecked_mark_count_ > written_slot_count_) CheckChangedShare();
   }
+
+  // Lets the next snapshot continue the restored log. `load_rows` puts the rows of `block` into the table, which has
+  // only restored rows so far, and returns its slot count.
+  void RestoreBlock(const StateBlock& block, const std::function<size_t()>& load_rows);
 
   // Writes the slots below `slot_count` as deferred blocks, which take their ids from `next_block_id`. The result of
   // `share_table` must stay callable while the table grows and after it is destroyed, as with KeyTable::ShareRecords.
@@ -66,6 +70,7 @@ class ChangeLog {
   size_t CountChangedSlots(size_t slot_count) const;
 
   std::shared_ptr<PinnedSlots> pinned_;  // Of the last snapshot that had changes.
+  std::vector<uint64_t> restored_ids_;   // Their blocks precede those of `block_ids_`.
   std::vector<uint64_t> block_ids_;
   std::vector<uint64_t> changed_bits_;  // Bit `written_slot_count_` stands for all new slots.
   size_t written_slot_count_ = 0;

@@ -51,7 +51,8 @@ class StateWriter {
   // A block whose content differs from the previous snapshot's may keep its id.
   virtual void Add(uint64_t block_id, StateBlock block) = 0;
 
-  // Like Add, but the writer may call `create_block` later, on any thread, even after the operator is destroyed.
+  // Like Add, but the writer may call `create_block` later, on any thread, even after the operator is destroyed. The
+  // block has no object.
   virtual void AddDeferred(uint64_t block_id, const std::function<StateBlock()>& create_block) {
     Add(block_id, create_block());
   }

@@ -8,6 +8,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/part_writer.h"
 #include "checkpoint/position_history.h"
+#include "checkpoint/state_reader.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
@@ -75,16 +76,18 @@ TEST_F(CheckpointStoreTest, ReusedBlocksSurviveCollection) {
   NodeSnapshot second = MakeSnapshot(2, {{2, ""}, {3, "c"}});
   const SavedPart part = writer.WriteSnapshot(second, {});
   EXPECT_LT(part.written_bytes, 500U);
-  EXPECT_EQ(DeleteUnreferencedParts(*store, kJobId, 0, 1, 2, part.state_keys), 2U);
+  EXPECT_EQ(DeleteUnreferencedParts(*store, kJobId, 0, 1, 2,
+                                    [&](const std::string& key) { return part.state_keys.contains(key); }),
+            2U);
 
   proto::Manifest manifest;
   *manifest.add_parts() = part.reference;
-  EXPECT_TRUE(LoadRestoredState(store, manifest, {{{200, 300}}}).shards.empty());
-  const RestoredState state = LoadRestoredState(store, manifest, {{{199, 300}}});
+  EXPECT_TRUE(OpenCheckpoint(store, manifest, {{{200, 300}}}).restored.shards.empty());
+  const RestoredState state = OpenCheckpoint(store, manifest, {{{199, 300}}}).restored;
   ASSERT_EQ(state.shards.size(), 1U);
   ASSERT_EQ(state.shards[0].blocks.size(), 2U);
-  EXPECT_EQ(state.shards[0].blocks[0](), std::string(1000, 'b'));
-  EXPECT_EQ(state.shards[0].blocks[1](), "c");
+  EXPECT_EQ(state.shards[0].blocks[0].load(), std::string(1000, 'b'));
+  EXPECT_EQ(state.shards[0].blocks[1].load(), "c");
 }
 
 TEST_F(CheckpointStoreTest, OnlyUnsavedPartsOfEarlierAttemptsAreAbandoned) {

@@ -29,7 +29,7 @@ TEST(EntryLogTest, IncrementalSnapshotsHaveExactlyTheUnconsumedEntries) {
     log.Snapshot(/*rewrites_all_blocks=*/random() % 10 == 0, blocks);
     const auto previous_blocks = std::exchange(stored_blocks, {});
     std::string snapshot_bytes;
-    for (const auto& [block_id, serialize] : blocks) {
+    for (const auto& [block_id, serialize, object] : blocks) {
       snapshot_bytes += stored_blocks[block_id] = serialize ? serialize() : previous_blocks.at(block_id);
       reused_count += !serialize;
     }

@@ -84,7 +84,7 @@ TEST_F(FlowControlTest, EpochsThatFillTheMemoryBudgetStop) {
 TEST_F(FlowControlTest, ShardsSplitWhileRowsForTheOldOnesAreInFlight) {
   StartCluster({.parallelism = 2, .batch_size = 100, .max_shard_utilization = 0});
   ExpectOutputOfSingleNode();
-  cluster_->GetEngine(0).RequestCheckpoint(false);
+  cluster_->GetEngine(0).RequestCheckpoint();
   cluster_->RunUntil([&] { return cluster_->snapshot_shard_counts().size() == kNodeCount; });
   // Both keyed operators have grown from one shard to two for each thread.
   EXPECT_EQ(cluster_->snapshot_shard_counts(), std::vector<size_t>(kNodeCount, 8));

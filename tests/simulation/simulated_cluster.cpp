@@ -70,8 +70,9 @@ void SimulatedCluster::StartNode(int machine_index) {
   const NodeOptions options = DrawNodeOptions(machine_index);
   Transport& transport = network_.CreateTransport(process, machine_index);
   machine.process = &process;
-  machine.node = std::make_unique<Node>(options, process, transport, storage_->OpenStore(kStoreName), plan_provider_,
-                                        scheduler_.DrawSeed(), on_exit);
+  machine.node =
+      std::make_unique<Node>(options, process, transport, deletion_checker_.WrapStore(storage_->OpenStore(kStoreName)),
+                             plan_provider_, scheduler_.DrawSeed(), on_exit);
 }
 
 void SimulatedCluster::KillNode(int machine_index, bool is_silent) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/node.h"
+#include "simulation/deletion_checker.h"
 #include "simulation/simulated_network.h"
 #include "simulation/simulated_spill_device.h"
 #include "simulation/simulated_storage.h"
@@ -59,6 +60,7 @@ class SimulatedCluster {
   RemoteService sink_service_;
   std::unique_ptr<SimulatedStorage> storage_;
   std::shared_ptr<ObjectStore> observed_store_;
+  DeletionChecker deletion_checker_{scheduler_, *observed_store_};
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   SimulatedNetwork network_;
   SpillFaults spill_faults_;

@@ -129,7 +129,6 @@ void AttemptCoordinator::BeginCheckpoint() {
   current_waiters_ = std::exchange(next_waiters_, {});
   proto::Command command;
   command.set_attempt_id(attempt_id_);
-  command.mutable_request_checkpoint()->set_rewrites_all_blocks(needs_compaction_);
   command.mutable_request_checkpoint()->set_pauses_input(is_stopping_ || job_.manifest->pauses_input());
   command.mutable_request_checkpoint()->set_releases_results(!job_.manifest->holds_results());
   send_command_(command);
@@ -143,11 +142,12 @@ void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part
 void AttemptCoordinator::ConfirmPartitions() {
   std::vector<proto::PartSaved> parts;
   written_bytes_ = 0;
+  borrowed_key_hashes_.clear();
   for (const auto& [node_index, part] : parts_) {
     written_bytes_ += part.written_bytes();
+    borrowed_key_hashes_.insert(part.borrowed_key_hashes().begin(), part.borrowed_key_hashes().end());
     parts.push_back(part);  // A retry after a failed listing needs `parts_` again.
   }
-  needs_compaction_ = NeedsCompaction(parts);
   has_due_results_ = std::ranges::any_of(parts, &proto::PartSaved::has_due_results);
   // Only the next request can resume the input.
   if (job_.manifest->pauses_input()) RequestCheckpoint([] {});
@@ -201,6 +201,8 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   proto::Command command;
   command.set_attempt_id(attempt_id_);
   *command.mutable_commit_checkpoint() = DescribeCommit(*job_.manifest, released_checkpoint_id);
+  command.mutable_commit_checkpoint()->mutable_borrowed_key_hashes()->Add(borrowed_key_hashes_.begin(),
+                                                                          borrowed_key_hashes_.end());
   send_command_(command);
   scope_.RunBlocking(
       [store = context_.store, record = GetRecord()] {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -97,8 +98,7 @@ class AttemptCoordinator {
   bool is_checkpointing_ = false;
   bool has_output_ = false;              // Some node has reported its first.
   bool awaits_restored_output_ = false;  // Its release begins the next checkpoint.
-  bool needs_compaction_ = false;
-  bool has_due_results_ = false;  // At the last checkpoint.
+  bool has_due_results_ = false;         // At the last checkpoint.
   bool is_stopping_ = false;
   bool is_draining_;  // No further checkpoint begins.
   std::map<int, proto::PartSaved> parts_;
@@ -109,6 +109,7 @@ class AttemptCoordinator {
   Duration next_position_time_ = Duration::min();
   Duration next_position_deletion_time_ = Duration::min();
   uint64_t written_bytes_ = 0;
+  std::set<uint64_t> borrowed_key_hashes_;  // Of the checkpoint that is being saved.
   CheckpointTiming last_checkpoint_;
 
   proto::AttemptMetrics metrics_;

@@ -8,6 +8,7 @@
 #include "checkpoint/marker_limits.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/state_migration.h"
+#include "checkpoint/state_reader.h"
 #include "checkpoint/store_layout.h"
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/attempt_metrics.h"
@@ -24,7 +25,7 @@ struct AttemptRunner::Restoration {
   CompiledPlan compiled_plan;
   proto::Manifest manifest;
   Assignment assignment;
-  RestoredState state;
+  OpenedCheckpoint state;
   PartIndexes unpublished_parts;  // Of the shards that the node owns.
 
   void ReadUnpublishedParts(ObjectStore& store, int node_index, int node_count) {
@@ -64,9 +65,7 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
   for (const auto& [sink_index, bound] : snapshot.marker_bounds)
     *saved.add_marker_bounds() = EncodeMarkerBound(sink_index, bound);
   saved.set_written_bytes(part.written_bytes);
-  saved.set_live_state_bytes(part.live_state_bytes);
-  saved.set_retained_bytes(part.retained_bytes);
-  saved.set_retained_checkpoint_count(part.retained_checkpoint_count);
+  saved.set_stored_state_bytes(part.stored_state_bytes);
   proto::JobStatistics& statistics = *saved.mutable_statistics();
   statistics.mutable_output_row_counts()->Add(snapshot.output_row_counts.begin(), snapshot.output_row_counts.end());
   statistics.mutable_late_row_counts()->Add(snapshot.late_row_counts.begin(), snapshot.late_row_counts.end());
@@ -110,9 +109,8 @@ void AttemptRunner::Start() {
         restoration.assignment = DecodeAssignment(start.placement(), manifest);
         restoration.assignment.separate_scopes =
             ChooseSeparateScopes(*store, *restoration.compiled_plan.plan, manifest);
-        restoration.state =
-            LoadRestoredState(store, manifest, restoration.assignment.key_groups.ListRanges(node_index));
-        AddMigratedStates(store, manifest, *restoration.compiled_plan.plan, restoration.state);
+        restoration.state = OpenCheckpoint(store, manifest, restoration.assignment.key_groups.ListRanges(node_index));
+        AddMigratedStates(store, manifest, *restoration.compiled_plan.plan, restoration.state.restored);
         restoration.ReadUnpublishedParts(*store, node_index, node_count);
         return restoration;
       },
@@ -163,6 +161,7 @@ void AttemptRunner::Launch(Restoration restoration) {
 void AttemptRunner::LaunchEngine(Restoration& restoration) {
   stager_.emplace(
       context_, compiled_plan_.plan, start_.job(), channel_.node_index(), channel_.node_count(), GetMemoryLimit(),
+      std::move(restoration.state.stored),
       PartStager::Callbacks{
           [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
           [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
@@ -174,8 +173,8 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
   options.is_input_paused = restoration.manifest.pauses_input();
   options.holds_results = restoration.manifest.holds_results();
-  engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state), options,
-                        context_.environment, *this);
+  engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state.restored),
+                        options, context_.environment, *this);
   for (auto& [node_index, frame] : std::exchange(early_frames_, {}))
     engine_->ReceiveFrame(node_index, std::move(frame));
   if (early_request_) RequestCheckpoint(*early_request_);
@@ -184,7 +183,7 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
 void AttemptRunner::RequestCheckpoint(const proto::CheckpointRequest& request) {
   engine_->SetInputPaused(request.pauses_input());
   if (request.releases_results()) engine_->ReleaseResults();
-  engine_->RequestCheckpoint(request.rewrites_all_blocks());
+  engine_->RequestCheckpoint();
 }
 
 size_t AttemptRunner::GetMemoryLimit() const {
@@ -310,6 +309,7 @@ void AttemptRunner::HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part
   proto::Report report;
   *report.mutable_part_saved() = DescribePart(snapshot, part);
   DescribeSortedOutputs(*compiled_plan_.plan, part.index, *report.mutable_part_saved());
+  collector_->AddBorrowedKeys(part.state_keys, *report.mutable_part_saved());
   const EngineMetrics metrics = engine_->GetMetrics();
   proto::JobStatistics& statistics = *report.mutable_part_saved()->mutable_statistics();
   statistics.set_peak_open_group_count(metrics.peak_open_group_count);

@@ -15,9 +15,6 @@
 namespace lockstep {
 namespace {
 
-constexpr uint32_t kMaxRetainedCheckpointCount = 32;
-constexpr uint64_t kFreeRetainedBytesPerNode = uint64_t{1} << 20;
-
 using Counts = google::protobuf::RepeatedField<uint64_t>;
 
 void AddCounts(const Counts& counts, Counts& totals) {
@@ -125,17 +122,6 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   KeepMaxWatermarks(previous, manifest);
   RecordFormerScopes(previous, manifest);
   return manifest;
-}
-
-bool NeedsCompaction(const std::vector<proto::PartSaved>& parts) {
-  uint64_t allowed_bytes = 0;
-  uint64_t retained_bytes = 0;
-  for (const proto::PartSaved& part : parts) {
-    if (part.retained_checkpoint_count() >= kMaxRetainedCheckpointCount) return true;
-    allowed_bytes += part.live_state_bytes() + kFreeRetainedBytesPerNode;
-    retained_bytes += part.retained_bytes();
-  }
-  return retained_bytes > allowed_bytes;
 }
 
 }  // namespace lockstep

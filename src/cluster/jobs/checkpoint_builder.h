@@ -12,7 +12,4 @@ namespace lockstep {
 proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector<proto::PartSaved>& parts,
                               uint64_t released_checkpoint_id, const proto::JobRecord& record);
 
-// Whether the next checkpoint should rewrite all blocks, because reused ones keep too many old objects alive.
-bool NeedsCompaction(const std::vector<proto::PartSaved>& parts);
-
 }  // namespace lockstep

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/garbage_collection.h"
 #include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
 
 namespace lockstep {
 namespace {
@@ -16,10 +19,9 @@ constexpr size_t kMaxAlwaysListedShardCount = 4;
 
 // A node of an earlier attempt can write to a shard at any time.
 std::set<int> SelectNonemptyShards(ObjectStore& store, const proto::JobRecord& job, const std::set<int>& shards) {
-  const std::string prefix = GetPartPrefix(job.job_id());
   std::set<int> nonempty_shards;
-  for (const ObjectInfo& object : store.List(prefix, "")) {
-    if (const int shard = std::stoi(object.key.substr(prefix.size())); shards.contains(shard))
+  for (const ObjectInfo& object : store.List(GetPartPrefix(job.job_id()), "")) {
+    if (const int shard = ParseShardIndex(job.job_id(), object.key); shards.contains(shard))
       nonempty_shards.insert(shard);
   }
   return nonempty_shards;
@@ -56,10 +58,23 @@ void PartCollector::RetainOutput(uint64_t checkpoint_id, const proto::PartRefere
   }
 }
 
+void PartCollector::AddBorrowedKeys(const std::set<std::string>& state_keys, proto::PartSaved& part) const {
+  for (const std::string& key : state_keys) {
+    if (!owned_shards_.contains(ParseShardIndex(job_.job_id(), key)))
+      part.add_borrowed_key_hashes(ComputeChecksum(key));
+  }
+}
+
+bool PartCollector::Collection::IsReferenced(const std::string& key) const {
+  return referenced_keys.contains(key) || std::ranges::binary_search(borrowed_key_hashes, ComputeChecksum(key));
+}
+
 void PartCollector::Collect(const proto::CheckpointCommit& commit, std::set<std::string> state_keys) {
   output_keys_.erase(output_keys_.begin(), output_keys_.upper_bound(commit.released_checkpoint_id()));
   for (const auto& [checkpoint_id, keys] : output_keys_) state_keys.insert(keys.begin(), keys.end());
-  next_collection_ = {commit.checkpoint_id(), std::move(state_keys)};
+  next_collection_ = {commit.checkpoint_id(),
+                      std::move(state_keys),
+                      {commit.borrowed_key_hashes().begin(), commit.borrowed_key_hashes().end()}};
   StartCollection();
 }
 
@@ -76,7 +91,7 @@ void PartCollector::StartCollection() {
        wall_time_ms = context_.environment.GetWallTimeMs()] {
         for (const int shard : is_full || lists_each_shard ? shards : SelectNonemptyShards(*store, job, shards)) {
           DeleteUnreferencedParts(*store, job.job_id(), shard, job.attempt_id(), collection.checkpoint_id,
-                                  collection.referenced_keys);
+                                  std::bind_front(&Collection::IsReferenced, &collection));
           if (is_full) DeleteExpiredAudit(*store, job.job_id(), shard, wall_time_ms);
         }
       },

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/node_context.h"
 #include "cluster/publishing/publisher_assignment.h"
@@ -12,6 +13,10 @@ namespace lockstep {
 
 // Deletes the unreferenced parts and expired audit segments of the shards that one node owns in one attempt, so that no
 // node's store requests grow with the cluster. Use it on the executor.
+//
+// After a restore, a part may refer to objects in shards that another node owns. Its node reports these as borrowed,
+// and the commit tells every node to keep them. An object is retired by the first saved checkpoint that does not name
+// it.
 class PartCollector {
  public:
   PartCollector(NodeContext& context, proto::JobRecord job, int node_index, int node_count);
@@ -23,6 +28,8 @@ class PartCollector {
   // Keeps the part's output until a commit releases `checkpoint_id`.
   void RetainOutput(uint64_t checkpoint_id, const proto::PartReference& reference, const proto::PartIndex& index);
 
+  void AddBorrowedKeys(const std::set<std::string>& state_keys, proto::PartSaved& part) const;
+
   // `state_keys` are those of the node's own part of the committed checkpoint.
   void Collect(const proto::CheckpointCommit& commit, std::set<std::string> state_keys);
 
@@ -30,6 +37,9 @@ class PartCollector {
   struct Collection {
     uint64_t checkpoint_id;
     std::set<std::string> referenced_keys;
+    std::vector<uint64_t> borrowed_key_hashes;  // Ascending. A collision only delays a deletion.
+
+    bool IsReferenced(const std::string& key) const;
   };
 
   void StartCollection();

@@ -160,6 +160,7 @@ class DistinctSpillOperator final : public Operator {
           new_sets->SetNull(row);
         } else if (set.size() >= std::max(min_bytes, kMinRunSize)) {
           new_sets->SetString(row, SpillSet(set.view(), CopyKey(block.rows, row)));
+          block.restored_id = 0;
         } else if (!runs_.empty()) {
           ForEachSegment(set.view(), [](std::string_view /*segment*/, Run* run) {
             if (run != nullptr) run->is_referenced = true;

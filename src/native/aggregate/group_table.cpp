@@ -65,6 +65,14 @@ void GroupTable::Load(const Batch& groups, bool should_replace) {
   }
 }
 
+void GroupTable::Restore(const StateBlock& block) {
+  snapshot_header_ = block.header;
+  change_log_.RestoreBlock(block, [&] {
+    Replace(block.rows);
+    return size();
+  });
+}
+
 Batch GroupTable::Export(RowList slots) const { return ExportGroups(*keys_, context_.layout, slots); }
 
 std::function<Batch(RowList slots)> GroupTable::ShareExport() const {

@@ -47,6 +47,9 @@ class GroupTable {
   // Like Merge, but each group's previous state is discarded. The keys of `groups` must be distinct.
   void Replace(const Batch& groups) { Load(groups, true); }
 
+  // Like Replace. The table must have only restored groups so far.
+  void Restore(const StateBlock& block);
+
   Batch Export(RowList slots) const;
 
   // Returns Export as a function. If the table never changes again and its layout owns no heap memory, any thread may
@@ -60,7 +63,7 @@ class GroupTable {
   // Returns the current state of those keys of `groups` that the table has.
   Batch ExportMatches(const Batch& groups) const;
 
-  // Writes all groups, incrementally if the previous snapshot had the same `header`. Restore blocks with Replace.
+  // Writes all groups, incrementally if the previous snapshot had the same `header`.
   // The blocks are deferred, and keep `layout_owner` alive.
   void Snapshot(const std::string& header, const std::shared_ptr<const void>& layout_owner, uint64_t& next_block_id,
                 StateWriter& writer);

@@ -87,7 +87,7 @@ void SeparateSessions::Restore(const StateBlock& block) {
     }
     for (const auto& member : members_) {
       if (member->member().member_id != member_id) continue;
-      if (slots.empty()) slots = keys_.FindOrInsertKeys(block.rows);
+      if (slots.empty()) slots = is_newest ? keys_.RestoreKeys(block) : keys_.FindOrInsertKeys(block.rows);
       is_newest ? member->RestoreNewest(slots, columns) : member->RestoreOlder(slots, columns);
     }
     columns = columns.subspan(column_count);

@@ -72,6 +72,15 @@ std::vector<uint32_t> SessionKeys::FindOrInsertKeys(const Batch& batch) {
   return slots;
 }
 
+std::vector<uint32_t> SessionKeys::RestoreKeys(const StateBlock& block) {
+  std::vector<uint32_t> slots;
+  change_log_.RestoreBlock(block, [&] {
+    slots = FindOrInsertKeys(block.rows);
+    return table_.size();
+  });
+  return slots;
+}
+
 void SessionKeys::FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8_t> is_live) const {
   std::vector<uint32_t> slots(rows.size());
   table_.Find(GetKeyColumns(batch), rows, slots.data());

@@ -73,6 +73,8 @@ class SessionKeys {
 
   // These take batches that start with the key columns.
   std::vector<uint32_t> FindOrInsertKeys(const Batch& batch);
+  // Likewise, for a block that Snapshot has written. The table must have only restored keys so far.
+  std::vector<uint32_t> RestoreKeys(const StateBlock& block);
   void FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8_t> is_live) const;
 
   // Must precede a write to the records of the timers' keys.

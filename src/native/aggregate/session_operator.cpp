@@ -68,7 +68,7 @@ class SessionOperator final : public Operator {
     // A run arrives here only if the last member with DISTINCT sets was removed (distinct_spill_operator.h).
     if (block.rows.row_count == 0 || block.header.starts_with(kRunReferencePrefix)) return;
     if (ByteReader(block.header).Read<SessionBlockKind>() == SessionBlockKind::kSharedSessions) {
-      const std::vector<uint32_t> slots = keys_.FindOrInsertKeys(block.rows);
+      const std::vector<uint32_t> slots = keys_.RestoreKeys(block);
       const SharedSessionColumns columns = ReadSharedSessionColumns(block);
       for (const auto& state : states_) state->Restore(slots, columns);
     } else {

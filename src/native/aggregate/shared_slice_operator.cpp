@@ -32,6 +32,7 @@ class MemberStateWriter final : public StateWriter {
   }
 
   bool Reuse(uint64_t block_id) override { return writer_.Reuse(InterleaveId(block_id)); }
+  bool ReuseRestored(uint64_t restored_id) override { return writer_.ReuseRestored(restored_id); }
 
   void Add(uint64_t block_id, StateBlock block) override {
     writer_.Add(InterleaveId(block_id), AddPrefix(header_prefix_, std::move(block)));
@@ -109,7 +110,8 @@ class SharedSliceOperator final : public Operator {
     ByteReader reader(block.header);
     const auto member = std::ranges::find(member_ids_, reader.Read<uint64_t>());
     if (member == member_ids_.end()) return;
-    operators_[member - member_ids_.begin()]->Restore({std::string(reader.remaining()), block.rows});
+    operators_[member - member_ids_.begin()]->Restore(
+        {std::string(reader.remaining()), block.rows, block.object, block.restored_id});
   }
 
   OperatorMetrics GetMetrics() const override {

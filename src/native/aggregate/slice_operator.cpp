@@ -101,7 +101,7 @@ class SliceOperator final : public Operator {
     const auto block_kind = reader.Read<BlockKind>();
     const auto time = reader.Read<int64_t>();
     if (block_kind == BlockKind::kProgress) computed_end_ = std::max(computed_end_, time);
-    if (block.rows.row_count > 0) RestoreRows(block_kind, time, block.rows);
+    if (block.rows.row_count > 0) RestoreRows(block_kind, time, block);
     UpdateNextWindow();
   }
 
@@ -317,9 +317,10 @@ class SliceOperator final : public Operator {
     result_.log.Write(result_.next_slot, result_.table->size(), create_block, is_deferrable, next_block_id_, writer);
   }
 
-  void RestoreRows(BlockKind block_kind, int64_t time, const Batch& rows) {
-    if (block_kind == BlockKind::kSlice) return slices_.FindOrCreateTable(time).Replace(rows);
-    if (block_kind == BlockKind::kRunning) return GetRunningTable().Replace(rows);
+  void RestoreRows(BlockKind block_kind, int64_t time, const StateBlock& block) {
+    if (block_kind == BlockKind::kSlice) return slices_.FindOrCreateTable(time).Restore(block);
+    if (block_kind == BlockKind::kRunning) return GetRunningTable().Restore(block);
+    const Batch& rows = block.rows;
     if (block_kind == BlockKind::kLateRows) {
       return AddLateRows(time, CopyRows(rows.columns, MakeRowRange(0, rows.row_count)));
     }

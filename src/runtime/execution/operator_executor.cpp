@@ -50,8 +50,8 @@ void OperatorExecutor::AddRestoreTasks(const std::shared_ptr<const RestoredState
 }
 
 void OperatorExecutor::RestoreShard(Shard& shard, const RestoredState& state) const {
-  std::vector<const ShardState<BlockLoader>*> stored_shards;
-  for (const ShardState<BlockLoader>& stored : state.shards) {
+  std::vector<const ShardState<RestoredBlock>*> stored_shards;
+  for (const ShardState<RestoredBlock>& stored : state.shards) {
     if (stored.state_id == step_.state_id) stored_shards.push_back(&stored);
   }
   shard.Restore(std::move(stored_shards), context_.scheduler.GetTime());

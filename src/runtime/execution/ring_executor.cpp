@@ -29,8 +29,8 @@ bool RingExecutor::StartInput(ShardSlot& slot) {
   slot.runner.shard().SetWatermark(epoch.progress.GetInputWatermark(operator_index_));
   auto take_turn = [this, &epoch, &runner = slot.runner, state = *std::exchange(state_, std::nullopt),
                     run = layout_.ring->is_owner() ? PrepareStep(slot) : PrepareFold(slot)](Router& router) mutable {
-    const ShardState<BlockLoader> stored{.key_groups = runner.key_groups(),
-                                         .blocks = {[&state] { return std::move(state); }}};
+    const ShardState<RestoredBlock> stored{.key_groups = runner.key_groups(),
+                                           .blocks = {{[&state] { return std::move(state); }}}};
     runner.shard().Restore({&stored}, epoch.start_time);
     const Task finish_turn = run(router);
     return [this, finish_turn, frame = ExportState(runner.shard())] {

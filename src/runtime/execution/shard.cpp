@@ -73,14 +73,14 @@ void Shard::RemoveFragments() {
   UpdateMetrics();
 }
 
-void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration /*now*/) {
+void Shard::Restore(std::vector<const ShardState<RestoredBlock>*> stored, Duration /*now*/) {
   RemoveFragments();
   std::erase_if(stored, [&](const auto* state) {
     return state->key_groups.end <= key_groups_.begin || state->key_groups.begin >= key_groups_.end;
   });
   std::ranges::sort(stored, {}, [](const auto* state) { return state->key_groups.begin; });
   uint32_t end = key_groups_.begin;
-  for (const ShardState<BlockLoader>* state : stored) {
+  for (const ShardState<RestoredBlock>* state : stored) {
     if (state->key_groups.begin <= end) end = state->key_groups.end;
     watermark_ = std::max(watermark_, state->watermark);
   }
@@ -100,16 +100,16 @@ void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration
 }
 
 // Adds nothing and returns false if a resident fragment does not fit.
-bool Shard::RestoreFragment(std::span<const ShardState<BlockLoader>* const> states, bool is_resident) {
+bool Shard::RestoreFragment(std::span<const ShardState<RestoredBlock>* const> states, bool is_resident) {
   const uint32_t begin = std::max(states.front()->key_groups.begin, key_groups_.begin);
   Fragment& fragment = fragments_.emplace_back(
       context_, KeyGroupRange{begin, std::min(states.back()->key_groups.end, key_groups_.end)}, is_resident);
-  for (const ShardState<BlockLoader>* state : states) {
+  for (const ShardState<RestoredBlock>* state : states) {
     // The size of a block is unknown until it has been loaded.
     std::optional<HeapPagingRequest> paging_request;
     if (!fragment.IsDivisible() || state->key_groups.end - state->key_groups.begin == 1) paging_request.emplace();
-    for (const BlockLoader& load_block : state->blocks) {
-      fragment.RestoreBlock(load_block(), state->key_groups);
+    for (const RestoredBlock& block : state->blocks) {
+      fragment.RestoreBlock(block, state->key_groups);
       if (!is_resident || !context_.SpillsByKey()) continue;
       UpdateMetrics();
       if (!memory_.IsOverLimit(usage_)) continue;

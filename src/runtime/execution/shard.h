@@ -19,7 +19,7 @@ class Shard {
   ~Shard();
 
   // Creates the fragments from the `stored` states of this operator. Call it first; a later call replaces them. Blocks.
-  void Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now);
+  void Restore(std::vector<const ShardState<RestoredBlock>*> stored, Duration now);
 
   // Starts an epoch. The following methods refer to it.
   void SetWatermark(int64_t watermark);
@@ -58,7 +58,7 @@ class Shard {
   size_t GetMaxFragmentBytes() const;
 
   void RemoveFragments();
-  bool RestoreFragment(std::span<const ShardState<BlockLoader>* const> states, bool is_resident);
+  bool RestoreFragment(std::span<const ShardState<RestoredBlock>* const> states, bool is_resident);
   void AdvanceResidentFragments(size_t row_budget, OperatorOutput& output);
   void AdvanceLoggingFragments(size_t row_budget, Duration now, OperatorOutput& output);
   bool SelectFragmentToLoad(Duration now);

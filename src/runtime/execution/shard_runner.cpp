@@ -56,7 +56,7 @@ std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& pla
   router.ReportSkippedResults(operator_index_, scope);
   result_width_.Record(router.max_row_bytes());
   if (!plan.is_checkpoint) return {};
-  return shard_->Snapshot(plan.rewrites_all_blocks);
+  return shard_->Snapshot(/*rewrites_all_blocks=*/false);
 }
 
 // A sender partitions by wider ranges until it learns of a split.
@@ -78,7 +78,7 @@ RestoredState ShardRunner::ReleaseState(Duration now) {
   for (const ShardState<SnapshotBlock>& snapshot : shard_->Snapshot(true)) {
     state.shards.push_back({snapshot.state_id, snapshot.key_groups, snapshot.watermark, snapshot.has_due_work});
     for (const SnapshotBlock& block : snapshot.blocks) {
-      state.shards.back().blocks.emplace_back([bytes = block.serialize()] { return bytes; });
+      state.shards.back().blocks.push_back({[bytes = block.serialize()] { return bytes; }, block.object});
     }
   }
   shard_->Restore({}, now);

@@ -64,7 +64,7 @@ void InheritOperatorState(const PhysicalPlan& plan, RestoredState& state) {
     }
     CheckPositionsAreInherited(plan, node, state);
     for (const size_t index : inherited->second) {
-      ShardState<BlockLoader> shard = state.shards[index];
+      ShardState<RestoredBlock> shard = state.shards[index];
       shard.state_id = step->state_id;
       state.shards.push_back(std::move(shard));
     }

@@ -1,6 +1,9 @@
 #include "runtime/spill/block_entry.h"
 
+#include <numeric>
+
 #include "runtime/exchange/batch_codec.h"
+#include "runtime/exchange/key_group_splitter.h"
 
 namespace lockstep {
 
@@ -23,6 +26,17 @@ void ReadEntries(std::string bytes, const std::function<void(int input_index, St
     std::string header(reader.ReadString());
     consume(input_index, {std::move(header), buffer.ReadBatch(reader)});
   }
+}
+
+std::string FilterStateEntries(std::string bytes, size_t key_column_count, KeyGroupRange key_groups) {
+  std::vector<int> key_columns(key_column_count);
+  std::iota(key_columns.begin(), key_columns.end(), 0);
+  std::string output;
+  ReadEntries(std::move(bytes), [&](int input_index, StateBlock block) {
+    if (input_index == kStateEntry) block.rows = FilterByKeyGroup(block.rows, key_columns, key_groups);
+    WriteEntry(input_index, block, output);
+  });
+  return output;
 }
 
 }  // namespace lockstep

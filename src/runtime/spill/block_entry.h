@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "state/key_hash.h"
 #include "state/row_list.h"
 #include "state/state_block.h"
 
@@ -21,5 +22,8 @@ inline void WriteEntry(int input_index, const StateBlock& block, std::string& ou
 
 // Throws JobError for malformed bytes.
 void ReadEntries(std::string bytes, const std::function<void(int input_index, StateBlock block)>& consume);
+
+// Returns the entries of `bytes` without the state rows outside `key_groups`.
+std::string FilterStateEntries(std::string bytes, size_t key_column_count, KeyGroupRange key_groups);
 
 }  // namespace lockstep

@@ -48,10 +48,19 @@ size_t Fragment::GetTableBytes() const {
 
 bool Fragment::IsDivisible() const { return context_->SpillsByKey() && key_groups_.end - key_groups_.begin > 1; }
 
-void Fragment::RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups) {
-  const bool has_foreign_rows = stored_key_groups.begin < key_groups_.begin || stored_key_groups.end > key_groups_.end;
-  ReadEntries(std::move(bytes), [&](int input_index, StateBlock block) {
-    if (has_foreign_rows) block.rows = FilterByKeyGroup(block.rows, context_->GetKeyColumns(input_index), key_groups_);
+void Fragment::RestoreBlock(const RestoredBlock& stored, KeyGroupRange shard_key_groups) {
+  const KeyGroupRange stored_key_groups = stored.key_groups.Intersect(shard_key_groups);
+  if (!key_groups_.Overlaps(stored_key_groups)) return;
+  const bool has_foreign_rows = stored.has_foreign_rows || !key_groups_.Contains(stored_key_groups);
+  size_t entry_count = 0;
+  ReadEntries(stored.load(), [&](int input_index, StateBlock block) {
+    if (has_foreign_rows) {
+      block.rows =
+          FilterByKeyGroup(block.rows, context_->GetKeyColumns(input_index), key_groups_.Intersect(stored_key_groups));
+    }
+    block.object = stored.object;
+    block.restored_id = stored.block_id;
+    ++entry_count;
     const RowList rows(0, block.rows.row_count);
     if (input_index != kStateEntry) {
       if (rows.size() != 0) log_.Append(input_index, "", block.rows, rows);
@@ -59,10 +68,13 @@ void Fragment::RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups) 
     } else if (operator_) {
       RestoreStateBlock(block);
     } else {
+      LOCKSTEP_CHECK(block.object == nullptr, "state {} has objects, and spills by key", context_->step.state_id);
       spilled_state_.Append(kStateEntry, block.header, block.rows, rows);
       spilled_metrics_.state_bytes = spilled_state_.byte_size();
     }
   });
+  // The entries of a spilled page belong to different tables.
+  if (entry_count == 1 && stored.block_id != 0 && operator_) stored_ids_.restored_ids.insert(stored.block_id);
   restored_table_bytes_ = GetTableBytes();
 }
 
@@ -276,8 +288,9 @@ ShardState<SnapshotBlock> Fragment::Snapshot(int64_t watermark, bool rewrites_al
                                   .watermark = watermark,
                                   .has_due_work = !operator_ || HasDueWork(watermark),
                                   .is_spilled_and_not_due = IsLogging() && !IsSpilledStateDue(watermark),
-                                  .has_shared_log = HasSharedLog()};
-  if (rewrites_all_blocks) stored_ids_.clear();
+                                  .has_shared_log = HasSharedLog(),
+                                  .key_column_count = context_->state_key_columns.size()};
+  if (rewrites_all_blocks) stored_ids_ = {};
   if (operator_) state.blocks = SnapshotOperator(*operator_, context_->memory, stored_ids_);
   spilled_state_.Snapshot(rewrites_all_blocks, state.blocks);
   log_.Snapshot(rewrites_all_blocks, state.blocks);

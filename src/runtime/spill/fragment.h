@@ -44,7 +44,7 @@ class Fragment {
   bool HasSharedLog() const { return context_->step.is_shareable && !log_.empty(); }
 
   // Restores the entries of a stored block that belong to this fragment.
-  void RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups);
+  void RestoreBlock(const RestoredBlock& stored, KeyGroupRange shard_key_groups);
 
   // Input goes to LogRows if IsLogging, and otherwise to Process. The `rows` cause no due work below `due_time`.
   void Process(std::span<const Batch> inputs, OperatorOutput& output);

@@ -46,7 +46,7 @@ class RecordingHost final : public EngineHost {
     const std::shared_ptr<Engine> engine =
         StartEngine(plan, assignment, {}, {.parallelism = 2, .batch_size = batch_size_}, process, *this);
     for (; !has_ended_; observe_engine(*engine)) scheduler.RunNextEvent();
-    engine->RequestCheckpoint(false);
+    engine->RequestCheckpoint();
     while (!is_saved_) scheduler.RunNextEvent();
     bool is_stopped = false;
     engine->Stop([&] { is_stopped = true; });
