@@ -22,6 +22,14 @@ Forty sinks on three nodes would exceed the server's 100 sessions, so a process 
 Units of different shards have no order, so after rescaling an older total could replace a newer one. A sink with a key therefore has a `SinkPartitioner`, like a topic, and
 the rule of `upsert-kafka` that the key must identify a window. `verify` releases an expected row only if a later row with its key is in the table.
 
+## Keeping a source's rows
+
+| Location | Outcome |
+|---|---|
+| The partition's descriptor | Needs no other change, but every checkpoint would repeat the rows. |
+| A copy in the database | Needs CREATE on a source, fails on a replica, and leaves the store incomplete. |
+| Objects in the store, named by content | Chosen. A repeated listing of an unchanged table adds nothing. Nothing deletes them yet, so each start that fails before its first checkpoint can leave a copy of a changed table. |
+
 ## Wrong guesses
 
 - That the server returns the text that it was given. It prints `1e+21`, keeps a `numeric`'s own scale, and rounds half a unit of a timestamp away from the year 2000. Both sides of a comparison are now decoded and encoded again.

@@ -80,7 +80,7 @@ JobConnectors CreateConnectorsWithSkips(const PhysicalPlan& plan, const std::map
   if (skips.empty()) return plan.connectors;
   LogicalPlan logical_plan = plan.logical_plan;
   for (Query& query : logical_plan.queries) query.root = ReplaceSkips(*query.root, skips);
-  return CreateConnectors(logical_plan, std::filesystem::current_path());
+  return CreateConnectors(logical_plan, std::filesystem::current_path(), plan.connectors.snapshot_store);
 }
 
 }  // namespace lockstep

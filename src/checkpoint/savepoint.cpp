@@ -8,6 +8,7 @@
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
+#include "connectors/table_snapshot.h"
 
 namespace lockstep {
 namespace {
@@ -15,6 +16,17 @@ namespace {
 constexpr const char* kSavepointKey = "savepoint";
 constexpr const char* kReplacedSuffix = "-replaced";  // Of an empty object that is deleted with its manifest.
 constexpr int kMaxCopyAttemptCount = 8;
+
+std::set<std::string> ListSnapshotObjects(const proto::Manifest& manifest) {
+  std::set<std::string> keys;
+  if (manifest.has_before_change()) keys = ListSnapshotObjects(manifest.before_change());
+  for (const proto::TablePartitions& table : manifest.tables()) {
+    for (const PartitionInfo& partition : GetPartitions(manifest, table.table_index())) {
+      std::ranges::copy(ListSnapshotKeys(partition.descriptor), std::inserter(keys, keys.end()));
+    }
+  }
+  return keys;
+}
 
 // Gives each extent of a checkpoint an object of its own, named after its content. So a copy that starts again with a
 // later checkpoint keeps the blocks that have not changed. Attempt 0 in the names lets a job delete them in due course.
@@ -28,6 +40,9 @@ class CheckpointCopier {
     for (proto::PartReference& part : *manifest.mutable_parts()) CopyPart(part, true);
     for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) {
       for (proto::PartReference& part : *pending.mutable_parts()) CopyPart(part, false);
+    }
+    for (const std::string& key : ListSnapshotObjects(manifest)) {
+      CreateObject(destination_, key, ReadSnapshotObject(source_, key));
     }
   }
 
@@ -180,6 +195,7 @@ uint64_t VerifySavepoint(ObjectStore& savepoint_store, const proto::Savepoint& s
     }
   }
   VerifyOverrides(savepoint_store, savepoint);
+  for (const std::string& key : ListSnapshotObjects(savepoint.manifest())) ReadSnapshotObject(savepoint_store, key);
   return state_bytes;
 }
 

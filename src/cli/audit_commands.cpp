@@ -84,7 +84,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const RowSelection selection{ParseLocalTime("--from", arguments.from), ParseLocalTime("--until", arguments.until),
                                arguments.sample_divisor};
-  PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
+  PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, ReadStoredJob(*store, arguments.job_name));
   VerificationOptions options{arguments.job_name,
                               arguments.queries.SelectFrom(plan.logical_plan),
                               arguments.queries.thread_count,
@@ -187,7 +187,7 @@ void RunAuditCommand(const AuditArguments& arguments) {
   RaiseOpenFileLimit();
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const StoredJob job = ReadStoredJob(*store, arguments.job_name);
-  const PhysicalPlan plan = PlanStoredJob(arguments.job_path, job);
+  const PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, job);
   if (arguments.lists_overrides) {
     for (const nlohmann::json& line : ExportOverrides(*store, job, plan)) PrintJsonLine(line);
     return;

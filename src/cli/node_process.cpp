@@ -78,9 +78,13 @@ class NodeProcess {
                  transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
     const std::shared_ptr<ObjectStore> store = OpenObjectStore(configuration.store_location);
     configuration.node.store_monitor = GetStoreMonitor(*store);
+    const PlanProvider plan_provider = [store, load_plan = configuration.plan_provider](const proto::JobSpec& spec) {
+      std::shared_ptr<const PhysicalPlan> plan = load_plan(spec);
+      plan->connectors.snapshot_store->AttachJobStore(store);
+      return plan;
+    };
     node_.emplace(configuration.node, environment_, *transport_, OpenNodeStore(store, configuration, environment_),
-                  configuration.plan_provider, CreateRandomSeed(),
-                  [this](const std::optional<proto::Failure>& failure) {
+                  plan_provider, CreateRandomSeed(), [this](const std::optional<proto::Failure>& failure) {
                     failure_ = failure;
                     environment_.StopEventLoop();
                   });

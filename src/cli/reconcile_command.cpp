@@ -135,7 +135,7 @@ class Reconciliation {
         flink_end_(ParseLocalTime("--flink-until", arguments.flink_until).value_or(kMinWatermark)),
         store_(OpenObjectStore(arguments.store)),
         job_(ReadStoredJob(*store_, arguments.job_name)),
-        plan_(PlanStoredJob(arguments.job_path, job_)) {
+        plan_(PlanStoredJob(arguments.job_path, store_, job_)) {
     if (plan_.logical_plan.window_end_bounds == WindowEndBounds{}) {
       throw PlanError("the job has no setting 'lockstep.window-end.*', so there is no boundary to reconcile");
     }

@@ -129,11 +129,12 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
                                            std::function<void()>& check_input) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
-  PhysicalPlan plan = PlanStoredJob(arguments.job_path, stored_job);
+  PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, stored_job);
   options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
   ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job.plan, job.connectors);
   job.plan = plan.logical_plan;
+  job.connectors.snapshot_store->AttachJobStore(store);
   for (const int query_index : options.query_indexes) {
     for (const auto& [index, table] : ListScannedTables(*job.plan.queries[query_index].root)) {
       if (options.inputs.contains(index)) continue;

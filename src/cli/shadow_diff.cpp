@@ -124,8 +124,9 @@ class ShadowDiff {
     if (!options.store.empty()) {
       store_ = OpenObjectStore(options.store);
       const StoredJob stored_job = ReadStoredJob(*store_, options.job_name);
-      PlanStoredJob(job_path, stored_job);  // The store refers to tables by their indexes in the job's SQL.
+      PlanStoredJob(job_path, store_, stored_job);  // The store refers to tables by their indexes in the job's SQL.
       ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job_.plan, job_.connectors);
+      job_.connectors.snapshot_store->AttachJobStore(store_);
       job_id_ = stored_job.record.job_id();
     }
     if (!options.override_path.empty()) {

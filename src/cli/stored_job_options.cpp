@@ -13,13 +13,15 @@ void StoredJobArguments::AddTo(CLI::App& command) {
   command.add_option("--name", job_name, "The job's name, if the store has several");
 }
 
-PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job) {
+PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, std::shared_ptr<ObjectStore> store,
+                           const StoredJob& job) {
   JobFile job_file = LoadJobFile(job_path);
   ApplyHintedTables(job.manifest.spec(), std::filesystem::current_path(), job_file.plan, job_file.connectors);
   proto::Manifest manifest = job.manifest;
   PhysicalPlan plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
   if (MigrateIdentity(plan, manifest)) plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
   CheckPlanMatchesManifest(plan, manifest);
+  plan.connectors.snapshot_store->AttachJobStore(std::move(store));
   return plan;
 }
 

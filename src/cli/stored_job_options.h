@@ -20,6 +20,7 @@ struct StoredJobArguments {
 };
 
 // Plans the SQL file as the job runs it. Throws PlanError if the file is not that job's.
-PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job);
+PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, std::shared_ptr<ObjectStore> store,
+                           const StoredJob& job);
 
 }  // namespace lockstep

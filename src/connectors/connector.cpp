@@ -29,6 +29,7 @@ struct Factory {
 std::vector<Factory<Source>> ListSourceFactories() {
   return {
       {"filesystem", &CreateFileSource},
+      {"jdbc", &CreateJdbcSource},
       {"kafka", &CreateKafkaSource},
       {"upsert-kafka", &CreateUpsertKafkaSource},
       {"vireo-generator", &CreateGeneratorSource},
@@ -102,7 +103,8 @@ bool UsesAppendOrder(const LogicalNode& root, const JobConnectors& connectors) {
   return table_names.contains(ScanOrder::kAppend);
 }
 
-JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory) {
+JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory,
+                               std::shared_ptr<SnapshotStore> snapshot_store) {
   std::map<int, TablePtr> source_tables;
   std::map<int, TablePtr> sink_tables;
   for (const Query& query : plan.queries) {
@@ -112,12 +114,16 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
   std::map<int, TablePtr> used_tables = source_tables;
   used_tables.insert(sink_tables.begin(), sink_tables.end());
 
-  JobConnectors connectors;
+  JobConnectors connectors{.snapshot_store = std::move(snapshot_store)};
   for (const auto& [table_index, table] : used_tables) {
     OptionReader options(*table);
     const bool is_source = source_tables.contains(table_index);
-    const ConnectorContext context{table, options, plan.settings, working_directory,
-                                   is_source ? ListUsedColumns(plan, *table) : std::vector<int>()};
+    const ConnectorContext context{table,
+                                   options,
+                                   plan.settings,
+                                   working_directory,
+                                   is_source ? ListUsedColumns(plan, *table) : std::vector<int>(),
+                                   connectors.snapshot_store};
     const bool is_sink = sink_tables.contains(table_index);
     if (const auto key = table->options.find(GetPartitionKeyOption(0));
         key != table->options.end() && (is_source || options.FindString("connector") != "filesystem")) {

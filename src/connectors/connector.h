@@ -6,6 +6,7 @@
 
 #include "connectors/replayed_partitions.h"
 #include "connectors/sink.h"
+#include "connectors/snapshot_store.h"
 #include "connectors/source.h"
 #include "plan/logical_plan.h"
 
@@ -16,6 +17,7 @@ struct JobConnectors {
   std::map<int, std::shared_ptr<const Source>> sources;
   std::map<int, std::shared_ptr<const Sink>> sinks;
   std::map<int, std::vector<ReplayedPartition>> replayed_partitions;  // From a file of overrides.
+  std::shared_ptr<SnapshotStore> snapshot_store;
 
   // As Source::ListPartitions, but a first listing follows `replayed_partitions`.
   std::vector<PartitionInfo> ListPartitions(const TableDefinition& table,
@@ -30,7 +32,8 @@ struct JobConnectors {
 
 // Validates every option of those tables, and throws PlanError for an unknown or invalid one. Performs no I/O.
 // Relative paths start at `working_directory`.
-JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory);
+JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory,
+                               std::shared_ptr<SnapshotStore> snapshot_store = std::make_shared<SnapshotStore>());
 
 // Returns the tables that `root` reads, by table index.
 std::map<int, TablePtr> ListScannedTables(const LogicalNode& root);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "connectors/snapshot_store.h"
 #include "connectors/source.h"
 #include "plan/option_reader.h"
 
@@ -18,6 +19,7 @@ struct ConnectorContext {
   const std::map<std::string, TableOption>& settings;  // From the job's SET statements.
   const std::filesystem::path& working_directory;
   std::vector<int> used_columns;  // Of a source's stored row: those that any query or the watermark reads, ascending.
+  std::shared_ptr<SnapshotStore> snapshot_store;
 };
 
 // Also accepts those of Flink's 'scan.watermark.' options that only tune its schedule.

@@ -19,8 +19,9 @@ struct Rule {
 const std::vector<Rule> kConnectorRules = {
     {kLocation, {"connector", "path", "table-name", "topic", "topic-pattern"}},
     {kFixed,
-     {"scan.bounded.*", "sink.marker-table", "sink.marker-topic", "sink.transactional-id-prefix",
-      "source.monitor-interval", "source.path.regex-pattern"}},
+     {"scan.bounded.*", "scan.partition.column", "scan.partition.lower-bound", "scan.partition.upper-bound",
+      "sink.marker-table", "sink.marker-topic", "sink.transactional-id-prefix", "source.monitor-interval",
+      "source.path.regex-pattern"}},
     // These decide a row's directory, and whether its query has watermarks.
     {kFixed,
      {"partition.default-name", "partition.keys.*", "sink.partition-commit.policy.kind",
@@ -33,8 +34,8 @@ const std::vector<Rule> kConnectorRules = {
       "scan.watermark.outlier-threshold", "sink.partitioner", "value.fields-include"}},
     // Like a topic's brokers, a database can move. A sink's claim shows whether it is still the same one.
     {kHarmless,
-     {"connection.max-retry-timeout", "driver", "filter.handling.policy", "lookup.*", "password", "sink.max-retries",
-      "url", "username"}},
+     {"connection.max-retry-timeout", "driver", "filter.handling.policy", "lookup.*", "password", "scan.auto-commit",
+      "scan.fetch-size", "scan.partition.num", "sink.max-retries", "url", "username"}},
     // The hash of the pattern's own option covers this one.
     {kHarmless, {"scan.original-pattern"}},
     // These apply only to partitions without a saved position.

@@ -44,6 +44,7 @@ TEST(OptionClassTest, EveryOptionOfEveryConnectorAndFormatIsClassified) {
     ExpectKeysAreClassified(CreateKafkaSink, options);
   }
   const std::string jdbc_options = "'connector' = 'jdbc', 'url' = 'jdbc:postgresql:billing', 'table-name' = 't'";
+  ExpectKeysAreClassified(CreateJdbcSource, jdbc_options);
   ExpectKeysAreClassified(CreateJdbcSink, jdbc_options);
   ExpectKeysAreClassified(CreateGeneratorSource, "'connector' = 'vireo-generator'");
   ExpectKeysAreClassified(CreatePrintSink, "'connector' = 'print'");

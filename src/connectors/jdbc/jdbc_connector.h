@@ -6,6 +6,7 @@
 // The 'jdbc' connector, for PostgreSQL (docs/postgresql.md).
 namespace lockstep {
 
+std::shared_ptr<const Source> CreateJdbcSource(const ConnectorContext& context);
 std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context);
 
 }  // namespace lockstep

@@ -1,0 +1,147 @@
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include "connectors/format_chunk_decoder.h"
+#include "connectors/jdbc/copy_format.h"
+#include "connectors/jdbc/jdbc_connector.h"
+#include "connectors/jdbc/postgres_table.h"
+#include "connectors/table_snapshot.h"
+
+namespace lockstep {
+namespace {
+
+constexpr const char* kPartitionName = "snapshot";
+
+class JdbcChunkDecoder final : public FormatChunkDecoder {
+ public:
+  using FormatChunkDecoder::FormatChunkDecoder;
+
+ private:
+  std::string GetPartitionName(const RecordChunk& /*chunk*/) const override { return kPartitionName; }
+
+  std::string DescribeRecord(const RecordChunk& /*chunk*/, int64_t /*offset*/) const override {
+    return "as the job read it from PostgreSQL";
+  }
+
+  void FillMetadata(const RecordChunk& /*chunk*/, const MetadataColumn& metadata,
+                    std::span<const uint32_t> /*record_indexes*/, Column& /*column*/) const override {
+    throw InternalError("table '{}' has the metadata column '{}'", table().name, metadata.name);
+  }
+};
+
+// Flink reads no row outside the bounds of its partitions.
+std::string ReadScanCondition(OptionReader& options) {
+  options.GetInteger("scan.partition.num", 1);
+  const std::optional<std::string> column = options.FindString("scan.partition.column");
+  if (!column) return "TRUE";
+  const auto read_bound = [&](const std::string& key) {
+    options.GetRequiredString(key);
+    return options.GetInteger(key, 0);
+  };
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_';
+  };
+  if (!std::ranges::all_of(*column, is_name_character)) {
+    options.RefuseOption("scan.partition.column", "it must be a name of letters, digits and underscores");
+  }
+  return fmt::format("{} BETWEEN {} AND {}", *column, read_bound("scan.partition.lower-bound"),
+                     read_bound("scan.partition.upper-bound"));
+}
+
+uint64_t ComputeLayoutHash(const Schema& columns) {
+  std::string text;
+  for (const Field& column : columns) {
+    // All exact numbers have the same text, so a column can be widened for a value that does not fit it.
+    const TypeKind kind = column.type.IsInteger() ? TypeKind::kDecimal : column.type.kind;
+    text += fmt::format("{}\n{}\n", column.name, static_cast<int>(kind));
+  }
+  return XXH3_64bits(text.data(), text.size());
+}
+
+class JdbcSource final : public Source {
+ public:
+  explicit JdbcSource(const ConnectorContext& context)
+      : table_(context.table),
+        options_(ReadJdbcOptions(context.options, "source")),
+        scan_condition_(ReadScanCondition(context.options)),
+        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kInherited)),
+        skips_(RecordSkips::ReadOption(context.options)),
+        snapshot_store_(context.snapshot_store) {
+    if (watermark_options_.order == ScanOrder::kAppend) {
+      context.options.RefuseOption("scan.order", "the rows of a database table have no append time");
+    }
+    context.options.GetInteger("scan.fetch-size", 0);
+    context.options.GetBool("scan.auto-commit", true);
+  }
+
+  bool IsBounded() const override { return true; }
+  bool HasDeterministicOutliers() const override { return true; }
+  WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
+
+  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
+    if (known.empty()) return {{kPartitionName, TakeSnapshot()}};
+    CheckLayout(known.front());
+    return known;
+  }
+
+  std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
+    return OpenSnapshotSession(snapshot_store_->GetStore());
+  }
+
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                              const DecodeOptions& decode_options) const override {
+    return std::make_unique<JdbcChunkDecoder>(table_, *CreateCopyFormat(options_.columns), skips_, fields,
+                                              decode_options);
+  }
+
+ private:
+  void CheckLayout(const PartitionInfo& partition) const {
+    if (GetSnapshotLayoutHash(partition.descriptor) == ComputeLayoutHash(options_.columns)) return;
+    throw JobError(
+        "the job has read {} with other columns; restore them, or give 'table-name' another value, such as a view of "
+        "that table, to read its current rows",
+        options_.description);
+  }
+
+  // The order decides which rows are late, so it must not depend on where the server has stored them.
+  std::string FormatOrderClause(const PostgresTable& table) const {
+    if (!table_->event_time) return "";
+    std::vector<std::string> keys;
+    ReplaceColumns(table_->event_time, [&](const Expression& column) {
+      keys.push_back(table.columns.at(column.column_index).name);
+      return MakeColumnReference(column.column_index, column.type);
+    });
+    for (const PostgresColumn& column : table.columns) keys.push_back(column.name + R"(::text COLLATE "C")");
+    return fmt::format("ORDER BY {}", fmt::join(keys, ", "));
+  }
+
+  std::string TakeSnapshot() const {
+    PostgresConnection connection(options_.endpoint, options_.description);
+    const PostgresTable table = DescribePostgresTable(connection, options_);
+    TableSnapshotWriter writer(*snapshot_store_->GetStore(), ComputeLayoutHash(options_.columns));
+    const std::string statement =
+        fmt::format("COPY ({} WHERE {} {}) TO STDOUT", table.FormatSelect(), scan_condition_, FormatOrderClause(table));
+    connection.CopyOut(statement, [&](std::string_view line) {
+      if (line.size() > kMaxRecordSize) {
+        throw JobError("a row of {} is larger than the limit of {} MiB", options_.description, kMaxRecordSize >> 20);
+      }
+      writer.AppendLine(line);
+    });
+    return std::move(writer).FinishSnapshot();
+  }
+
+  const TablePtr table_;
+  const JdbcOptions options_;
+  const std::string scan_condition_;
+  const WatermarkOptions watermark_options_;
+  const RecordSkips skips_;
+  const std::shared_ptr<SnapshotStore> snapshot_store_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Source> CreateJdbcSource(const ConnectorContext& context) {
+  return std::make_shared<JdbcSource>(context);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+namespace lockstep {
+
+class ObjectStore;
+
+// Tells a job's sources where they keep their snapshots (table_snapshot.h). Thread-safe.
+class SnapshotStore {
+ public:
+  // Must precede every listing that a checkpoint stores, and every read of a stored one.
+  void AttachJobStore(std::shared_ptr<ObjectStore> store);
+
+  // Without a job's store, returns a temporary directory, which is deleted with the last reference to it.
+  std::shared_ptr<ObjectStore> GetStore();
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<ObjectStore> store_;  // Guarded by `mutex_`.
+};
+
+}  // namespace lockstep
