@@ -48,6 +48,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);
     RegisterStringFunctions(registry);
+    RegisterSurrogateFunctions(registry);
     RegisterSubstringFunctions(registry);
     RegisterUrlFunctions(registry);
     return registry;

@@ -56,7 +56,7 @@ LogicalNodePtr HoistWindowConditions(const LogicalNode& node) {
   const LogicalNodePtr source = AbsorbWindowAssignment(input, std::move(columns), node.location);
   if (!source) return nullptr;
   aggregate.window = {aggregate.window.spec};
-  return FilterOutput(CheckComparedSurrogates(ReplaceKeyAverages(GuardResultOverflows(std::make_shared<LogicalNode>(
+  return FilterOutput(CheckSurrogateUses(ReplaceKeyAverages(GuardResultOverflows(std::make_shared<LogicalNode>(
                           LogicalNode{aggregate, {PushFieldAccess(source)}, node.schema, node.location})))),
                       CombineOperands(window_conditions, "AND"));
 }

@@ -283,8 +283,9 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
   }
   if (!node.fallback_reason.empty()) node.mode = ExecutionMode::kReference;
   if (IsStateful(*root)) {
-    node.subtree_signature = options.signature_scheme->identify_subtree(*root, start_checkpoint_id);
-    if (const LogicalNodePtr unchecked_root = RemoveCheckNodes(root); unchecked_root != root) {
+    const LogicalNodePtr saved_root = RemoveScanChecks(root);
+    node.subtree_signature = options.signature_scheme->identify_subtree(*saved_root, start_checkpoint_id);
+    if (const LogicalNodePtr unchecked_root = RemoveCheckNodes(saved_root); unchecked_root != saved_root) {
       node.unchecked_subtree_signature =
           options.signature_scheme->identify_subtree(*unchecked_root, start_checkpoint_id);
     }

@@ -18,6 +18,7 @@
 #include "physical/serial_stage.h"
 #include "physical/serial_subtree.h"
 #include "physical/state_id.h"
+#include "plan/check_nodes.h"
 
 namespace lockstep {
 namespace {
@@ -268,7 +269,7 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
                                    : GetOperatorLayout(node) + node.unchecked_subtree_signature;
   StateName name = FindOrCreateStateName(state_names, "", identity);
   name.layout = GetOperatorLayout(node);
-  if (node.mode == ExecutionMode::kReferenceSubtree) name.layout += FormatTreeShape(*node.logical);
+  if (node.mode == ExecutionMode::kReferenceSubtree) name.layout += FormatTreeShape(*RemoveScanChecks(node.logical));
   OperatorStep step{.state_id = name.state_id, .query_indexes = {std::move(query_indexes)}, .state_names = {name}};
   if (HasTrailingRows(*node.logical)) {
     step.trailing_rows = node.output.origin == RowOrigin::kSerial ? TrailingRows::kEmitted : TrailingRows::kBuffered;

@@ -30,6 +30,9 @@ class SerialSubtree final : public SerialComputation {
     const size_t work_count = row == 0 && !scan.row_steps.empty() ? RunSteps(output) : 0;
     if (scan.row_steps.empty()) {
       scan.input = input;
+      // Pending rows that a release up to 0.3.0 saved lack the fields that only checks read.
+      for (size_t index = input.columns.size(); index < scan.node->fields.size(); ++index)
+        scan.input.columns.push_back(input.columns.at(FindOriginalField(*scan.node, index)));
       scan.first_row = row;
     }
     scan.row_steps.push_back(step_count_++);
@@ -104,6 +107,7 @@ class SerialSubtree final : public SerialComputation {
   // The pending steps of one scan.
   struct Scan {
     int table_index = 0;
+    const ScanNode* node = nullptr;
     StepTrace trace;  // Without rows.
     Batch input;
     uint32_t first_row = 0;
@@ -114,9 +118,9 @@ class SerialSubtree final : public SerialComputation {
     Node node{.logical = logical, .scan_index = scans_.size()};
     for (const LogicalNodePtr& input : logical->inputs)
       node.input_indexes.push_back(AddNode(input, has_native_stages, pages));
-    const bool is_saved = numbering_ == NodeNumbering::kAllNodes || !IsCheckNode(*logical);
+    const bool is_saved = !IsScanCheck(*logical) && (numbering_ == NodeNumbering::kAllNodes || !IsCheckNode(*logical));
     if (const auto* scan = std::get_if<ScanNode>(&logical->operation)) {
-      scans_.push_back({scan->table->table_index});
+      scans_.push_back({scan->table->table_index, scan});
     } else {
       // The reference stage of a Calc saves its watermark, whereas the native one has no state.
       node.stage = CreateSerialStage(logical, has_native_stages || !is_saved, pages);
@@ -170,7 +174,8 @@ class SerialSubtree final : public SerialComputation {
     StepTrace trace = RunNode(nodes_.back(), [&](const Batch& rows, uint32_t row, Lateness lateness) {
       ReportLateRow(rows, row, lateness, output);
     });
-    for (Scan& scan : scans_) scan = {scan.table_index, {.initial_watermark = scan.trace.GetFinalWatermark()}};
+    for (Scan& scan : scans_)
+      scan = {scan.table_index, scan.node, {.initial_watermark = scan.trace.GetFinalWatermark()}};
     step_count_ = 0;
     const size_t row_count = trace.rows.row_count;
     if (row_count == 0) return 0;

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <span>
 
+#include "plan/check_nodes.h"
 #include "plan/logical_plan.h"
 #include "plan/option_reader.h"
 #include "plan/surrogate_marker.h"
@@ -61,8 +62,10 @@ class NodePrinter {
       return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
     };
     std::vector<FieldPath> fields = scan.fields;
-    // Below a stateful operator, only CalcNode::checks read marked fields.
-    if (is_signature_) std::erase_if(fields, [](const FieldPath& path) { return path.back() == kSurrogateMarker; });
+    // Below a stateful operator, only CalcNode::checks read marked fields and repeated metadata.
+    while (is_signature_ && !fields.empty() &&
+           (fields.back().back() == kSurrogateMarker || std::ranges::count(fields, fields.back()) > 1))
+      fields.pop_back();
     std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(fields, format_field));
     if (start_checkpoint_id_ != 0) text += fmt::format(" since checkpoint {}", start_checkpoint_id_);
     if (!is_signature_ || scan.table->watermark == nullptr) return text;
@@ -229,12 +232,7 @@ std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_chec
     return FormatVersion1Signature(*input, start_checkpoint_id);
   };
   // A Calc that exists only for its checks is no part of a saved plan.
-  const auto* calc = std::get_if<CalcNode>(&node.operation);
-  if (calc != nullptr && !calc->checks.empty() && !calc->filter &&
-      std::ranges::equal(calc->projections, std::views::iota(0, static_cast<int>(node.inputs[0]->schema.size())), {},
-                         &Expression::column_index)) {
-    return format_input(node.inputs[0]);
-  }
+  if (IsCheckNode(node) || IsScanCheck(node)) return format_input(node.inputs[0]);
   return fmt::format("{} {{{}}}",
                      std::visit(NodePrinter(node, /*is_signature=*/true, start_checkpoint_id), node.operation),
                      FormatList(node.inputs, format_input));

@@ -3,26 +3,13 @@
 
 #include "plan/surrogate_marker.h"
 #include "sql/planner/calc.h"
+#include "sql/planner/marked_columns.h"
 #include "sql/planner/rewrites.h"
-#include "sql/relation/predicate_simplification.h"
 
 // Flink holds a string from JSON as a Java object, with any unpaired surrogate, until it is serialized or a function
 // computes on its bytes. So the scan outputs a second, marked column for the expressions that only copy the string.
 namespace lockstep {
 namespace {
-
-bool UsesOnlyJson(const TableDefinition& table) {
-  const auto is_other_format = [](const auto& option) {
-    return (option.first == "format" || option.first == "key.format" || option.first == "value.format") &&
-           option.second.value != "json";
-  };
-  return (table.options.contains("format") || table.options.contains("value.format")) &&
-         std::ranges::none_of(table.options, is_other_format);
-}
-
-bool ContainsString(const DataType& type) {
-  return type.kind == TypeKind::kString || std::ranges::any_of(type.fields, ContainsString, &Field::type);
-}
 
 bool IsCopiedArgument(const Expression& call, size_t index) {
   static const std::set<std::string_view> kCopiesAll = {"CASE", "COALESCE", "IFNULL", "ROW", "||", "GREATEST", "LEAST"};
@@ -39,8 +26,7 @@ bool LosesSurrogates(const Expression& call) {
   return kNames.contains(call.function_name);
 }
 
-// Makes the copied columns refer to an input whose marked columns follow its `column_count` own ones, in the order of
-// `marked_columns`, to which it appends.
+// An ExpressionMarker that follows only copies.
 ExpressionPtr ReferToMarkedColumns(const ExpressionPtr& expression, size_t column_count,
                                    std::vector<int>& marked_columns) {
   if (!ContainsString(expression->type)) return expression;
@@ -49,80 +35,13 @@ ExpressionPtr ReferToMarkedColumns(const ExpressionPtr& expression, size_t colum
                     {expression, ReferToMarkedColumns(expression->arguments[0], column_count, marked_columns)});
   }
   Expression result = *expression;
-  if (IsColumn(result)) {
-    const size_t index = std::ranges::find(marked_columns, result.column_index) - marked_columns.begin();
-    if (index == marked_columns.size()) marked_columns.push_back(result.column_index);
-    result.column_index = static_cast<int>(column_count + index);
-  }
+  if (IsColumn(result))
+    result.column_index = FindOrAppendMarkedColumn(result.column_index, column_count, marked_columns);
   for (size_t index = 0; index < result.arguments.size(); ++index) {
     if (!IsCopiedArgument(result, index)) continue;
     result.arguments[index] = ReferToMarkedColumns(result.arguments[index], column_count, marked_columns);
   }
   return std::make_shared<Expression>(std::move(result));
-}
-
-LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector<int>& columns);
-
-// Rewrites the projections of `node`, a Calc, from `begin` up to `end`.
-LogicalNodePtr MarkProjections(LogicalNode node, size_t begin, size_t end) {
-  auto& calc = std::get<CalcNode>(node.operation);
-  std::vector<int> marked_columns;
-  for (ExpressionPtr& projection : std::span(calc.projections).subspan(begin, end - begin)) {
-    projection = ReferToMarkedColumns(projection, node.inputs[0]->schema.size(), marked_columns);
-  }
-  std::vector<std::string> names;
-  for (const Field& field : node.schema) names.push_back(field.name);
-  node.inputs[0] = AppendMarkedColumns(node.inputs[0], marked_columns);
-  // MakeCalc would drop the checks.
-  if (!calc.checks.empty()) return std::make_shared<LogicalNode>(std::move(node));
-  return MakeCalc(node.inputs[0], calc.filter, calc.projections, names, node.location);
-}
-
-// The window columns follow the input's, so a Calc moves the marked columns behind them.
-LogicalNodePtr MarkWindowInput(const LogicalNode& node, const std::vector<int>& columns) {
-  const auto input_column_count = std::ssize(node.inputs[0]->schema);
-  LogicalNode assign = node;
-  assign.inputs[0] = AppendMarkedColumns(node.inputs[0], columns);
-  const Schema& input_schema = assign.inputs[0]->schema;
-  assign.schema.insert(assign.schema.begin() + input_column_count, input_schema.begin() + input_column_count,
-                       input_schema.end());
-  Expressions references = MakeReferences(assign);
-  const auto first_marked = references.begin() + input_column_count;
-  std::rotate(first_marked, first_marked + std::ssize(columns), references.end());
-  return MakeCalc(std::make_shared<LogicalNode>(std::move(assign)), nullptr, references, {}, node.location);
-}
-
-// Returns `node` with one more output column for each of `columns`.
-LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector<int>& columns) {
-  if (columns.empty()) return node;
-  if (std::holds_alternative<WindowAssignNode>(node->operation)) return MarkWindowInput(*node, columns);
-  LogicalNode result = *node;
-  for (const int column : columns) result.schema.push_back(node->schema[column]);
-  if (auto* calc = std::get_if<CalcNode>(&result.operation)) {
-    for (const int column : columns) calc->projections.push_back(calc->projections[column]);
-    return MarkProjections(std::move(result), node->schema.size(), node->schema.size() + columns.size());
-  }
-  if (auto* unnest = std::get_if<UnnestNode>(&result.operation)) {
-    for (size_t index = 0; index < columns.size(); ++index) {
-      if (std::ranges::count(unnest->array_columns, columns[index]) == 0) continue;
-      unnest->array_columns.push_back(static_cast<int>(node->schema.size() + index));
-    }
-    result.inputs[0] = AppendMarkedColumns(node->inputs[0], columns);
-    return std::make_shared<LogicalNode>(std::move(result));
-  }
-  auto& scan = std::get<ScanNode>(result.operation);
-  for (const int column : columns) {
-    FieldPath path = scan.fields[column];
-    if (path.front() < std::ssize(scan.table->physical_columns)) path.push_back(kSurrogateMarker);
-    scan.fields.push_back(std::move(path));
-  }
-  return std::make_shared<LogicalNode>(std::move(result));
-}
-
-bool ReadsJsonObjects(const LogicalNode& root) {
-  const LogicalNode* leaf = &root;
-  while (!leaf->inputs.empty()) leaf = leaf->inputs[0].get();
-  return !OutputsSerializedRows(root) && UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table);
 }
 
 using CallPredicate = bool (*)(const Expression& call, const LogicalNode& input);
@@ -151,16 +70,6 @@ bool IsDecodedField(const Expression& value, const LogicalNode& input) {
   if (!IsColumn(value) || input.inputs.empty()) return IsColumn(value);
   const auto* calc = std::get_if<CalcNode>(&input.operation);
   return IsDecodedField(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0]);
-}
-
-bool HasQuestionMark(const ExpressionPtr& operand) {
-  const auto* text = std::get_if<std::string>(&operand->literal.data);
-  return text != nullptr && text->find('?') != std::string::npos;
-}
-
-bool IsEquality(const Expression& call) {
-  const std::string& name = call.function_name;
-  return name == "=" || name == "<>" || name == "IN" || name.ends_with(" DISTINCT FROM");
 }
 
 // Whether `call` is an equality of strings that would take a surrogate for a '?'. A computed column can lose its marks,
@@ -253,73 +162,6 @@ ExpressionPtr ReplaceVarcharCasts(const ExpressionPtr& expression, const Logical
   return copy;
 }
 
-// Whether `call` compares strings that are not marked, in a way that can tell a surrogate from a '?'.
-bool MayConfuseSurrogates(const Expression& call, const LogicalNode& input) {
-  const std::string& name = call.function_name;
-  const bool is_ordering = IsComparison(call) && !IsEquality(call);
-  if ((!is_ordering && !IsEquality(call) && name != "LIKE") || call.arguments[0]->type.kind != TypeKind::kString)
-    return false;
-  // Flink matches a pattern whose only wildcard is '%' on the bytes, which have the '?' too.
-  const auto* pattern = name == "LIKE" ? std::get_if<std::string>(&call.arguments[1]->literal.data) : nullptr;
-  if (pattern != nullptr && pattern->find('%') != std::string::npos && pattern->find('_') == std::string::npos)
-    return false;
-  const auto is_variable = [](const ExpressionPtr& operand) { return !IsLiteral(*operand); };
-  const auto needs_marks = [&](const ExpressionPtr& operand) {
-    return !CopiesMarkedColumn(*operand, input) && !MayLoseSurrogates(*operand, input);
-  };
-  // An element of UNNEST can lose its marks, and would then differ from an identical field.
-  const bool compares_variables = std::ranges::count_if(call.arguments, is_variable) > 1;
-  if (compares_variables && std::holds_alternative<UnnestNode>(input.operation)) return false;
-  return std::ranges::all_of(call.arguments, needs_marks) &&
-         (is_ordering || compares_variables || std::ranges::any_of(call.arguments, HasQuestionMark));
-}
-
-// Appends to the checks of `calc`. See ReferToMarkedColumns.
-void AddSurrogateChecks(CalcNode& calc, const LogicalNode& input, std::vector<int>& marked_columns) {
-  const auto add_check = [&](const ExpressionPtr& value, const ExpressionPtr& filter) {
-    const ExpressionPtr marked = MarkOperands<MayConfuseSurrogates>(value, input, marked_columns);
-    if (ReadsOnlyColumns(*marked, 0, static_cast<int>(input.schema.size()))) return;
-    const ExpressionPtr check = MakeAgreementCheck(
-        {marked, value}, "a compared string has half of a surrogate pair, which Lockstep would take for '?'");
-    calc.checks.push_back(filter ? MakeCall("CASE", {filter, check}) : check);
-  };
-  if (calc.filter) add_check(calc.filter, nullptr);
-  for (const ExpressionPtr& projection : calc.projections) add_check(projection, calc.filter);
-}
-
-// Merges into `node` the Calc with which MarkWindowInput has reordered its `original_input`, if any.
-void MergeColumnOrder(const LogicalNode& original_input, LogicalNode& node) {
-  if (!std::holds_alternative<WindowAssignNode>(original_input.operation)) return;
-  auto* calc = std::get_if<CalcNode>(&node.operation);
-  const LogicalNodePtr input = node.inputs[0];
-  const auto* order = std::get_if<CalcNode>(&input->operation);
-  if (calc == nullptr || order == nullptr) return;
-  LOCKSTEP_CHECK(!order->filter && order->checks.empty(), "the merge would drop a filter or {} checks",
-                 order->checks.size());
-  const auto renumber = [&](ExpressionPtr& value) {
-    value = RenumberColumns(value, [&](int column) { return order->projections.at(column)->column_index; });
-  };
-  if (calc->filter) renumber(calc->filter);
-  std::ranges::for_each(calc->projections, renumber);
-  std::ranges::for_each(calc->checks, renumber);
-  node.inputs = input->inputs;
-}
-
-LogicalNodePtr AddChecksBelow(const LogicalNodePtr& root, bool feeds_state) {
-  auto node = std::make_shared<LogicalNode>(*root);
-  auto* calc = std::get_if<CalcNode>(&node->operation);
-  // A further column of an UNNEST or a window function would rename the state above it.
-  if (calc != nullptr && ReadsJsonObjects(*root) && (!feeds_state || node->inputs[0]->inputs.empty())) {
-    std::vector<int> marked_columns;
-    AddSurrogateChecks(*calc, *node->inputs[0], marked_columns);
-    node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
-    MergeColumnOrder(*root->inputs[0], *node);
-  }
-  feeds_state |= calc == nullptr && !std::holds_alternative<UnionNode>(node->operation) && OutputsSerializedRows(*root);
-  for (LogicalNodePtr& input : node->inputs) input = AddChecksBelow(input, feeds_state);
-  return node;
-}
-
 // Applies `mark_columns` to the expressions of each Calc of a query without an exchange.
 LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkStringArguments) mark_columns) {
   if (root->inputs.empty() || !ReadsJsonObjects(*root)) return root;
@@ -331,7 +173,8 @@ LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkStr
     for (ExpressionPtr& projection : calc->projections) projection = mark_columns(projection, input, marked_columns);
   }
   // The input comes last, because its new marked columns can have calls too.
-  node->inputs[0] = MarkCalcExpressions(AppendMarkedColumns(node->inputs[0], marked_columns), mark_columns);
+  node->inputs[0] =
+      MarkCalcExpressions(AppendMarkedColumns(node->inputs[0], marked_columns, ReferToMarkedColumns), mark_columns);
   MergeColumnOrder(*root->inputs[0], *node);
   return node;
 }
@@ -351,11 +194,7 @@ LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefin
   }
   const CalcView calc = ViewAsCalc(root);
   return MarkProjections({CalcNode{calc.filter, calc.projections}, {calc.input}, root->schema, root->location}, 0,
-                         sink.physical_columns.size());
-}
-
-LogicalNodePtr CheckComparedSurrogates(const LogicalNodePtr& root) {
-  return AddChecksBelow(root, /*feeds_state=*/false);
+                         sink.physical_columns.size(), ReferToMarkedColumns);
 }
 
 }  // namespace lockstep

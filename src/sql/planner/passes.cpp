@@ -203,7 +203,8 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"GuardResultOverflows", RewriteRoot<GuardResultOverflows>},
     {"ReplaceKeyAverages", RewriteRoot<ReplaceKeyAverages>},
     {"RestrictWindowEnds", ApplyWindowEndBounds},
-    {"CheckComparedSurrogates", RewriteRoot<CheckComparedSurrogates>},
+    {"CheckSurrogateUses",
+     [](QueryState& state) { state.query.root = CheckSurrogateUses(state.query.root, state.query.sink.get()); }},
 });
 
 void VerifyQueryState(const QueryState& state, std::string_view producer) {

@@ -92,9 +92,9 @@ LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root);
 // Returns a refusal for each join whose condition would need such a guard.
 std::vector<Refusal> FindUnguardedJoinOverflows(const LogicalNodePtr& root);
 
-// Adds to CalcNode::checks, after GuardResultOverflows has set them, so that the job fails at a record for which any
-// other comparison before the first exchange takes an unpaired surrogate for '?' and so changes a result.
-LogicalNodePtr CheckComparedSurrogates(const LogicalNodePtr& root);
+// Fails the job at a record whose unpaired surrogate, which Lockstep takes for '?', can change a value before the first
+// exchange, or the text that `root` writes to `sink`. It adds only CalcNode::checks, and renames no state.
+LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinition* sink = nullptr);
 
 // Applies AggregateCall::key_replacement to the result of GuardResultOverflows. If the replacement is unknown or would
 // change the name of a state, the job fails at an average that differs from its key.

@@ -12,7 +12,6 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 
 
@@ -60,9 +59,12 @@ def test_invalid_utf8_in_a_header_is_replaced(kafka, driver, tmp_path):
 
 def write_surrogate_job(directory, query):
     titles = [r"\ud83d", "?"]
-    records = [f'{{"id":{index},"title":"{title}","t":"2024-01-01 00:00:00"}}' for index, title in enumerate(titles)]
+    records = [
+        f'{{"id":{index},"title":"{title}","titles":["{title}"],"t":"2024-01-01 00:00:00"}}'
+        for index, title in enumerate(titles)
+    ]
     write_partitions(directory / "input", [records])
-    columns = "id INT, title STRING, t TIMESTAMP(3), WATERMARK FOR t AS t"
+    columns = "id INT, title STRING, titles ARRAY<STRING>, t TIMESTAMP(3), WATERMARK FOR t AS t"
     return write_job(directory, FILE_SOURCE, FILE_SINK, columns, query=query)
 
 
@@ -71,14 +73,23 @@ def format_grouped_ids(condition):
     return f"SELECT id FROM {windows} WHERE {condition} GROUP BY window_start, window_end, id"
 
 
+def format_unnested_ids(condition):
+    words = "SELECT id, t, word FROM events CROSS JOIN UNNEST(titles) AS u (word)"
+    return f"WITH words AS ({words}) " + format_grouped_ids(condition).replace("TABLE events", "TABLE words")
+
+
 @pytest.mark.parametrize(
     ("query", "expected_ids"),
     [
         ("SELECT id FROM events WHERE title = '?'", [1]),
         ("SELECT id FROM events WHERE title LIKE '%?%'", [0, 1]),
         (format_grouped_ids("title > '0'"), [0, 1]),
-        pytest.param("SELECT id FROM events WHERE REGEXP(title, '[?]')", [1], marks=mark_known_bug(64)),
-        pytest.param(format_grouped_ids("title = '?' OR t > window_end"), [1], marks=mark_known_bug(64)),
+        ("SELECT id FROM events WHERE REGEXP(title, '^.$')", [0, 1]),
+        ("SELECT id FROM events WHERE REGEXP(CONCAT(title, ''), '[?]')", [0, 1]),
+        ("SELECT id FROM events WHERE CONCAT(title, '') = title", [0, 1]),
+        (format_grouped_ids("title > '0' OR t > window_end"), [0, 1]),
+        (format_unnested_ids("CONCAT(word, '') = '?'"), [0, 1]),
+        (format_unnested_ids("word <> 'a'"), [0, 1]),
     ],
 )
 def test_a_comparison_of_an_unpaired_surrogate_matches_flink(query, expected_ids, tmp_path):
@@ -94,6 +105,15 @@ def test_a_comparison_of_an_unpaired_surrogate_matches_flink(query, expected_ids
         "SELECT id FROM events WHERE title > 'a'",
         "SELECT id FROM events WHERE title LIKE '?'",
         format_grouped_ids("title <> '?'"),
+        "SELECT id FROM events WHERE REGEXP(title, '[?]')",
+        r"SELECT id FROM events WHERE REGEXP(title, '\p{Cs}')",
+        "SELECT HASH_CODE(title) FROM events",
+        "SELECT id FROM events WHERE CAST(title AS CHAR(1)) = '?'",
+        "SELECT id FROM events CROSS JOIN UNNEST(REGEXP_EXTRACT_ALL(title, '([?])')) AS u (word)",
+        format_grouped_ids("GREATEST(title, 'b') = 'b'"),
+        format_grouped_ids("SPLIT_INDEX(title, '?', 0) = ''"),
+        format_grouped_ids("title = '?' OR t > window_end"),
+        format_unnested_ids("word = '?'"),
     ],
 )
 def test_a_comparison_that_would_take_a_surrogate_for_a_question_mark_fails(query, command, tmp_path):
@@ -101,6 +121,15 @@ def test_a_comparison_that_would_take_a_surrogate_for_a_question_mark_fails(quer
     error = run_lockstep(tmp_path, command, "job.sql", expected_status=FAILED_STATUS).stderr
     assert "partition 0, offset 0" in error
     assert "half of a surrogate pair" in error
+
+
+@pytest.mark.parametrize("format_query", [format_grouped_ids, format_unnested_ids])
+@pytest.mark.parametrize("constants", [("?", "a"), ("a", "?")])
+def test_a_query_that_shares_its_input_keeps_its_surrogate_check(format_query, constants, tmp_path):
+    column = "title" if format_query is format_grouped_ids else "word"
+    first_query, second_query = (format_query(f"{column} = '{text}' OR t > window_end") for text in constants)
+    write_surrogate_job(tmp_path, f"{first_query};\nINSERT INTO results {second_query}")
+    assert "half of a surrogate pair" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
 
 
 def test_a_field_name_with_an_invalid_byte_is_audited(tmp_path):

@@ -50,6 +50,10 @@ CREATE VIEW total AS SELECT window_time AS t, k, MAX(id) AS id, SUM(score) AS sc
   GROUP BY window_start, window_end, window_time, k;
 CREATE VIEW windowed AS SELECT * FROM {TUMBLE};
 """
+# Since release 0.4.0, the scan of this query has a further column, for a check of unpaired surrogates.
+CHECKED_EVENTS = """SELECT id, k, name, t FROM (
+  SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY t) AS row_index
+  FROM events CROSS JOIN UNNEST(ARRAY[name]) AS u (word) WHERE REGEXP(word, '.')) WHERE row_index = 1"""
 COMBINED_CALLS = "COUNT(*), CAST(SUM(price) AS DOUBLE), MAX(name)"
 ORDERED_CALLS = "MIN(id), SUM(score), CAST(AVG(price) AS STRING)"
 DISTINCT_CALLS = "COUNT(DISTINCT name), COUNT(*), CAST(COUNT(DISTINCT id / 50) FILTER (WHERE price > 2) AS STRING)"
@@ -239,7 +243,7 @@ def record_added_queries(directory):
     run_until_event(directory, STOP_EVENT_COUNT, "--allow-changes")
 
 
-def record_pending_join_rows(directory, join_clause):
+def record_pending_join_rows(directory, join_clause, *options, batch_size=1000):
     """A row has more partners than the row budget allows, so the join's input is queued at the checkpoint."""
     write_input(directory)
     query = (
@@ -248,7 +252,9 @@ def record_pending_join_rows(directory, join_clause):
         "AND b.t BETWEEN a.t - INTERVAL '2' MINUTE AND a.t + INTERVAL '2' MINUTE"
     )
     (directory / "job.sql").write_text(format_job(["interval_join"]).replace(QUERIES["interval_join"], query))
-    with RunningJob(directory, "--batch-size", 1000, "--checkpoint-interval", "10ms", "--parallelism", 1) as job:
+    with RunningJob(
+        directory, "--batch-size", batch_size, "--checkpoint-interval", "10ms", "--parallelism", 1, *options
+    ) as job:
         job.wait_for_checkpoints(3)  # The first one precedes the input.
 
 
@@ -317,6 +323,9 @@ RECORDERS = {
     "added-queries": record_added_queries,
     "pending-join-rows": lambda directory: record_pending_join_rows(directory, "FULL JOIN events"),
     "pending-timer-rows": lambda directory: record_pending_join_rows(directory, "JOIN total"),
+    "pending-reference-rows": lambda directory: record_pending_join_rows(
+        directory, f"FULL JOIN ({CHECKED_EVENTS})", "--operators", "reference", batch_size=10000
+    ),
     "submitted": record_submitted_job,
     "kafka": record_kafka_job,
     "rows-native": record_row_queries,

@@ -1,0 +1,307 @@
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <span>
+
+#include "sql/planner/calc.h"
+#include "sql/planner/marked_columns.h"
+#include "sql/planner/rewrites.h"
+#include "sql/relation/predicate_simplification.h"
+
+// Before the first exchange, Flink's functions see an unpaired surrogate where Lockstep's see '?'. So for a record that
+// has one, each expression is evaluated again with a substitute character, and the job fails if the results differ. The
+// surrogate sorts between '?' and its substitute, so an order on which those two agree is Flink's too.
+namespace lockstep {
+namespace {
+
+constexpr char kSubstitute[] = "$SUBSTITUTE_SURROGATES";
+constexpr char kRestore[] = "$RESTORE_SURROGATES";
+
+bool IsVariableString(const ExpressionPtr& value) { return ContainsString(value->type) && !IsLiteral(*value); }
+
+// Whether Flink's function is known to read its arguments as UTF-8, in which it finds the '?' too.
+bool ReadsBytes(const Expression& call) {
+  static const std::set<std::string_view> kNames = {
+      "ARRAY",  "ARRAY_JOIN", "ASCII", "BTRIM",      "CONCAT",  "CONCAT_WS", "ENDSWITH",  "HEX",  "INSTR",     "LOCATE",
+      "LTRIM",  "MAP",        "MD5",   "POSITION",   "REVERSE", "RTRIM",     "SHA1",      "SHA2", "SHA224",    "SHA256",
+      "SHA384", "SHA512",     "SPLIT", "STARTSWITH", "SUBSTR",  "SUBSTRING", "TO_BASE64", "TRIM", "URL_ENCODE"};
+  const std::string& name = call.function_name;
+  if (name == "LIKE") {
+    const auto* pattern = std::get_if<std::string>(&call.arguments[1]->literal.data);
+    return pattern != nullptr && pattern->find('%') != std::string::npos && pattern->find('_') == std::string::npos;
+  }
+  if (IsComparison(call) || IsEquality(call)) {
+    return std::ranges::any_of(call.arguments, [](const ExpressionPtr& operand) {
+      return IsColumn(*operand) ? operand->is_serialized : ReadsBytes(*operand);
+    });
+  }
+  if (name == "ITEM") return call.arguments[0]->type.kind == TypeKind::kMap;
+  if (name == "LEFT") return call.arguments[1]->constraints.length == DeclaredLength{};  // Otherwise it is a cast.
+  return kNames.contains(name) || (name.ends_with("CAST") && call.type.kind == TypeKind::kBytes);
+}
+
+// Whether the output column `column` of `node` is the result of such a function, or an element of it.
+bool IsComputedFromBytes(const LogicalNode& node, int column) {
+  if (node.inputs.empty()) return false;
+  const auto* calc = std::get_if<CalcNode>(&node.operation);
+  if (calc == nullptr) return IsComputedFromBytes(*node.inputs[0], column);
+  const Expression& value = *calc->projections.at(column);
+  if (IsColumn(value)) return IsComputedFromBytes(*node.inputs[0], value.column_index);
+  // Flink serializes a decoded MAP.
+  const bool lists_map = value.function_name == "MAP_KEYS" || value.function_name == "MAP_VALUES";
+  return ReadsBytes(value) || (lists_map && IsColumn(*value.arguments[0]));
+}
+
+// Sets Expression::is_serialized for those columns in `value`, an expression over `input`.
+ExpressionPtr LabelByteColumns(const ExpressionPtr& value, const LogicalNode& input) {
+  return ReplaceColumns(value, [&](const Expression& column) {
+    auto copy = std::make_shared<Expression>(column);
+    copy->is_serialized |= ContainsString(column.type) && IsComputedFromBytes(input, column.column_index);
+    return copy;
+  });
+}
+
+// False only if `call` is known to treat a surrogate of its arguments like a '?'.
+bool MayDistinguishSurrogate(const Expression& call) {
+  static const std::set<std::string_view> kIgnoresContent = {"$CAST_VARCHAR", "$ENFORCE_NOT_NULL",
+                                                             "$FIT_LENGTHS",  "$REQUIRE_NO_SURROGATE",
+                                                             "CARDINALITY",   "CASE",
+                                                             "CAST",          "CHARACTER_LENGTH",
+                                                             "CHAR_LENGTH",   "COALESCE",
+                                                             "FIELD",         "IFNULL",
+                                                             "IS NOT NULL",   "IS NULL",
+                                                             "LOWER",         "MAP_KEYS",
+                                                             "MAP_VALUES",    "ROW",
+                                                             "TRY_CAST",      "UPPER"};
+  // These depend only on the characters that their other arguments have.
+  static const std::set<std::string_view> kSearches = {"INITCAP", "IS_ALPHA",     "IS_DIGIT", "ITEM", "LIKE",
+                                                       "LPAD",    "OVERLAY",      "REPLACE",  "RPAD", "SPLIT_INDEX",
+                                                       "TO_DATE", "TO_TIMESTAMP", "TRANSLATE"};
+  const auto variable_count = std::ranges::count_if(call.arguments, IsVariableString);
+  if (variable_count == 0 || ReadsBytes(call) || kIgnoresContent.contains(call.function_name)) return false;
+  return (!IsEquality(call) && !kSearches.contains(call.function_name)) || variable_count > 1 ||
+         std::ranges::any_of(call.arguments, HasQuestionMark);
+}
+
+// Whether `call` has a regular expression that may tell a surrogate from both '?' and its substitute: one that names
+// the category of either, or ends a range at a character from U+D7FF to U+EFFF.
+bool MayDistinguishSubstitute(const Expression& call) {
+  static const RE2 kPattern(
+      R"((?i)\\p\{\w*(c[so]|surrogates|use_?area)\}|\\(u|x\{0*)(d[7-9a-f]|e\w)\w\w|[\x{D7FF}-\x{EFFF}])");
+  if (!call.function_name.starts_with("REGEXP") && call.function_name != "SIMILAR") return false;
+  const auto* pattern = std::get_if<std::string>(&call.arguments.at(1)->literal.data);
+  return pattern != nullptr && RE2::PartialMatch(*pattern, kPattern);
+}
+
+bool ContainsMatch(const Expression& value, bool (*predicate)(const Expression& call)) {
+  return predicate(value) || std::ranges::any_of(value.arguments, [&](const ExpressionPtr& argument) {
+           return ContainsMatch(*argument, predicate);
+         });
+}
+
+// An expression with a substitute is the marked column of another check.
+bool NeedsCheck(const Expression& value) {
+  return ContainsMatch(value, MayDistinguishSurrogate) &&
+         !ContainsMatch(value, [](const Expression& call) { return call.function_name == kSubstitute; });
+}
+
+ExpressionPtr EraseSurrogates(const ExpressionPtr& value) {
+  return ContainsString(value->type) ? MakeCall("$ERASE_SURROGATES", {value}) : value;
+}
+
+// Builds expressions over an input with marked columns. See ExpressionMarker.
+class Substitution {
+ public:
+  Substitution(size_t column_count, std::vector<int>& marked_columns)
+      : column_count_(column_count), marked_columns_(marked_columns) {}
+
+  // Returns `value` as computed from substitutes, or `value` itself if it reads no string.
+  ExpressionPtr RewriteValue(const ExpressionPtr& value) {
+    if (IsColumn(*value) && ContainsString(value->type)) {
+      const int index = FindOrAppendMarkedColumn(value->column_index, column_count_, marked_columns_);
+      const ExpressionPtr column = MakeColumnReference(index, value->type);
+      if (tested_columns_.insert(index).second) tests_.push_back(MakeCall("$HAS_SURROGATE", {column}));
+      return MakeCall(kSubstitute, {column});
+    }
+    auto copy = std::make_shared<Expression>(*value);
+    for (ExpressionPtr& argument : copy->arguments) {
+      const ExpressionPtr rewritten = RewriteValue(argument);
+      if (rewritten == argument) continue;
+      argument = ReadsBytes(*value)                 ? EraseSurrogates(rewritten)
+                 : MayDistinguishSubstitute(*value) ? RequireSame(rewritten, argument)
+                                                    : rewritten;
+    }
+    if (copy->arguments == value->arguments) return value;
+    if (value->function_name == "LEFT" && value->arguments[1]->constraints.length.is_fixed) {
+      // Flink's cast to CHAR(n) pads or truncates the bytes, and returns a string of n characters unchanged.
+      ExpressionPtr& padded_text = copy->arguments[0];
+      const ExpressionPtr text = padded_text->function_name == "||" ? padded_text->arguments[0] : padded_text;
+      const ExpressionPtr has_length = MakeCall("=", {MakeCall("CHAR_LENGTH", {text}), value->arguments[1]});
+      padded_text = MakeCall("CASE", {has_length, padded_text, EraseSurrogates(padded_text)});
+    }
+    if (value->function_name != "$CAST_VARCHAR") return copy;
+    copy->arguments[0] = MakeCall(kRestore, {copy->arguments[0]});  // This function treats surrogates as Flink does.
+    return MakeCall(kSubstitute, {copy});
+  }
+
+  // Returns `result` if a column that RewriteValue has read has a surrogate, and otherwise `fallback`.
+  ExpressionPtr SelectIfSurrogate(const ExpressionPtr& result, const ExpressionPtr& fallback) const {
+    return MakeCall("CASE", {tests_.size() == 1 ? tests_[0] : MakeCall("OR", tests_), result, fallback});
+  }
+
+  static ExpressionPtr RequireSame(const ExpressionPtr& first, const ExpressionPtr& second) {
+    return MakeAgreementCheck({first, second},
+                              "a result depends on half of a surrogate pair, which Lockstep would take for '?'; with "
+                              "CONCAT(text, '') for the string, Flink does too");
+  }
+
+ private:
+  size_t column_count_;
+  std::vector<int>& marked_columns_;
+  std::set<int> tested_columns_;
+  Expressions tests_;
+};
+
+// An ExpressionMarker that follows every function.
+ExpressionPtr MarkBySubstitution(const ExpressionPtr& value, size_t column_count, std::vector<int>& marked_columns) {
+  Substitution substitution(column_count, marked_columns);
+  const ExpressionPtr rewritten = substitution.RewriteValue(value);
+  return rewritten == value ? value : substitution.SelectIfSurrogate(MakeCall(kRestore, {rewritten}), value);
+}
+
+enum class Requirement {
+  kSameBytes,    // The results are equal once each surrogate is '?', as after an exchange.
+  kSameText,     // They also have the same surrogates, which a JSON sink writes.
+  kNoSurrogate,  // The result has none.
+};
+
+struct CheckedValue {
+  ExpressionPtr value;
+  ExpressionPtr filter;  // Selects the rows to check, unless it is nullptr.
+  Requirement requirement = Requirement::kSameBytes;
+};
+
+// `values` are over the input of `node`, a Calc.
+void AddChecks(LogicalNode& node, const std::vector<CheckedValue>& values) {
+  std::vector<int> marked_columns;
+  for (const auto& [value, filter, requirement] : values) {
+    Substitution substitution(node.inputs[0]->schema.size(), marked_columns);
+    const ExpressionPtr rewritten = substitution.RewriteValue(value);
+    if (rewritten == value) continue;
+    ExpressionPtr check = Substitution::RequireSame(
+        requirement == Requirement::kSameBytes ? EraseSurrogates(rewritten) : rewritten,
+        requirement == Requirement::kSameText ? MakeCall(kSubstitute, {value}) : EraseSurrogates(value));
+    if (filter) check = MakeCall("CASE", {filter, check});
+    std::get<CalcNode>(node.operation)
+        .checks.push_back(substitution.SelectIfSurrogate(check, MakeLiteral({}, check->type)));
+  }
+  if (marked_columns.empty()) return;
+  const LogicalNodePtr input = node.inputs[0];
+  node.inputs[0] = AppendMarkedColumns(input, marked_columns, MarkBySubstitution);
+  MergeColumnOrder(*input, node);
+}
+
+// Whether `value` reads neither an element nor a window column of `node`, an UNNEST or a window function.
+bool ReadsOnlyInput(const Expression& value, const LogicalNode& node) {
+  const auto* unnest = std::get_if<UnnestNode>(&node.operation);
+  return std::ranges::all_of(CollectColumns(value), [&](int column) {
+    return column < std::ssize(node.inputs[0]->schema) &&
+           (unnest == nullptr || std::ranges::count(unnest->array_columns, column) == 0);
+  });
+}
+
+// Appends to `input_values` checks over the input of such a `node` that imply `checked`. A call that cannot be
+// evaluated there must not receive a surrogate.
+void MoveCheckToInput(CheckedValue checked, const LogicalNode& node, std::vector<CheckedValue>& input_values) {
+  const ExpressionPtr value = checked.value;
+  if (!ContainsString(value->type) || ReadsBytes(*value)) checked.requirement = Requirement::kSameBytes;
+  if (checked.requirement == Requirement::kSameBytes && !NeedsCheck(*value)) return;
+  if (checked.filter && !ReadsOnlyInput(*checked.filter, node)) checked.filter = nullptr;
+  if (ReadsOnlyInput(*value, node)) return input_values.push_back(checked);
+  if (IsColumn(*value)) {
+    checked.value = MakeColumnReference(value->column_index, node.inputs[0]->schema.at(value->column_index).type);
+    return input_values.push_back(checked);
+  }
+  if (MayDistinguishSurrogate(*value)) checked.requirement = Requirement::kNoSurrogate;
+  for (const ExpressionPtr& argument : value->arguments)
+    MoveCheckToInput({argument, checked.filter, checked.requirement}, node, input_values);
+}
+
+// Whether the subtree computes a string with a function of which it is unknown whether it keeps a surrogate.
+bool ComputesCheckedString(const LogicalNodePtr& node) {
+  const auto is_checked_string = [](const ExpressionPtr& value) {
+    return ContainsString(value->type) && NeedsCheck(*value);
+  };
+  return std::ranges::any_of(ListNodeExpressions(*node), is_checked_string) ||
+         std::ranges::any_of(node->inputs, ComputesCheckedString);
+}
+
+// Returns the input columns of `node`, a Calc, that neither its filter nor an output outside `unused_outputs` reads.
+std::set<int> FindUnusedInputs(const LogicalNode& node, const std::set<int>& unused_outputs) {
+  const auto& calc = std::get<CalcNode>(node.operation);
+  const auto columns = std::views::iota(0, static_cast<int>(node.inputs[0]->schema.size()));
+  std::set<int> unused_inputs(columns.begin(), columns.end());
+  const auto erase_columns = [&](const ExpressionPtr& value) {
+    for (const int column : CollectColumns(*value)) unused_inputs.erase(column);
+  };
+  if (calc.filter) erase_columns(calc.filter);
+  for (int index = 0; index < std::ssize(calc.projections); ++index) {
+    if (!unused_outputs.contains(index)) erase_columns(calc.projections[index]);
+  }
+  return unused_inputs;
+}
+
+// Adds the checks of the subtree's own expressions, and those of `values`, which are over its output. The outputs
+// `unused_columns`, such as one that its marked column has replaced, need none.
+LogicalNodePtr AddChecksBelow(const LogicalNodePtr& root, bool feeds_state, std::vector<CheckedValue> values = {},
+                              std::set<int> unused_columns = {}) {
+  auto node = std::make_shared<LogicalNode>(*root);
+  if (root->inputs.empty()) {
+    if (values.empty()) return root;
+    *node = {CalcNode{nullptr, MakeReferences(*root)}, {root}, root->schema, root->location};
+    AddChecks(*node, values);
+    return std::get<CalcNode>(node->operation).checks.empty() ? root : node;
+  }
+  const auto* calc = std::get_if<CalcNode>(&root->operation);
+  if (!ReadsJsonObjects(*root)) {
+    feeds_state |= calc == nullptr && !std::holds_alternative<UnionNode>(node->operation);
+    for (LogicalNodePtr& input : node->inputs) input = AddChecksBelow(input, feeds_state);
+    return node;
+  }
+  if (calc == nullptr) {
+    for (const CheckedValue& checked : std::exchange(values, {})) MoveCheckToInput(checked, *root, values);
+    // The array decides the number of rows even if no element is read.
+    if (const auto* unnest = std::get_if<UnnestNode>(&root->operation)) unused_columns.erase(unnest->array_columns[0]);
+  } else {
+    const auto get_projection = [&](const Expression& column) { return calc->projections.at(column.column_index); };
+    for (CheckedValue& checked : values)
+      checked = {ReplaceColumns(checked.value, get_projection), calc->filter, checked.requirement};
+    if (calc->filter && NeedsCheck(*calc->filter)) values.push_back({calc->filter});
+    for (int column = 0; const ExpressionPtr& projection : calc->projections) {
+      if (!unused_columns.contains(column++) && NeedsCheck(*projection)) values.push_back({projection, calc->filter});
+    }
+    unused_columns = FindUnusedInputs(*root, unused_columns);
+    for (CheckedValue& checked : values) checked.value = LabelByteColumns(checked.value, *root->inputs[0]);
+    // A further column of an UNNEST or a window function would rename the state above it.
+    if (!feeds_state || root->inputs[0]->inputs.empty()) AddChecks(*node, std::exchange(values, {}));
+  }
+  node->inputs[0] = AddChecksBelow(node->inputs[0], feeds_state, std::move(values), std::move(unused_columns));
+  return node;
+}
+
+}  // namespace
+
+LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinition* sink) {
+  std::vector<CheckedValue> values;
+  if (sink != nullptr && UsesOnlyJson(*sink) && ReadsJsonObjects(*root) && ComputesCheckedString(root)) {
+    const Expressions columns = MakeReferences(*root);
+    for (const ExpressionPtr& column : std::span(columns).first(sink->physical_columns.size())) {
+      if (ContainsString(column->type)) values.push_back({column, nullptr, Requirement::kSameText});
+    }
+  }
+  return AddChecksBelow(root, /*feeds_state=*/false, std::move(values));
+}
+
+}  // namespace lockstep
