@@ -3,9 +3,6 @@
 Every node compiles the SQL again and must reproduce the saved hashes, so a change of the planner, or of an error text that is a
 literal in the plan, can orphan state. A table's id is its position, so declarations cannot move.
 
-The implementation is `experiments/unfinished/stored-plan.patch`. It is not merged: it would fix a stored format that no recorded definition
-guards yet, most test suites have not run on it, and two edits lose open windows with it (bug 439, under "What remains").
-
 ## Design
 
 | Question | Chosen | Rejected, without building it |
@@ -32,7 +29,6 @@ guards yet, most test suites have not run on it, and two edits lose open windows
 
 ## What remains
 
-- Bug 439: if two sinks swap names, or the first declaration of a redeclared name is removed, unedited queries are replaced.
 - `docs/upgrading.md`, and "State identity" in `docs/checkpoint-format.md`. The tests for secrets in the store must also decompress the plan.
 - `QueryId`, records by query id, and one `JobEdit`.
 - A test that changes the planner under a running job, and a recorded definition.

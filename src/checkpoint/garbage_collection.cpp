@@ -4,6 +4,7 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
 
 namespace lockstep {
 namespace {
@@ -13,6 +14,12 @@ std::vector<ObjectInfo> ListNewestFirst(ObjectStore& store, const std::string& p
   std::vector<ObjectInfo> objects = store.List(prefix, "");
   std::ranges::reverse(objects);
   return objects;
+}
+
+void DeleteEarlierDefinitions(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest) {
+  for (const ObjectInfo& object : ListNewestFirst(store, GetDefinitionKey(GetManifestPrefix(job_id)))) {
+    if (object.key < manifest.definition().key()) store.Delete(object.key);
+  }
 }
 
 }  // namespace
@@ -45,7 +52,7 @@ void DeleteAbandonedParts(ObjectStore& store, const std::string& job_id, int sha
 }
 
 void DeleteAbandonedParts(ObjectStore& store, const proto::JobRecord& job, uint64_t attempt_id) {
-  const uint64_t checkpoint_id = ReadManifest(store, job.manifest_key()).checkpoint_id();
+  const uint64_t checkpoint_id = ReadCheckpointRecord(store, job.manifest_key()).checkpoint_id();
   for (uint32_t shard_index = 0; shard_index < job.shard_count(); ++shard_index) {
     DeleteAbandonedParts(store, job.job_id(), static_cast<int>(shard_index), attempt_id, checkpoint_id);
   }
@@ -55,9 +62,13 @@ void DeleteAllParts(ObjectStore& store, const std::string& job_id) {
   for (const ObjectInfo& object : store.List(GetPartPrefix(job_id), "")) store.Delete(object.key);
 }
 
-void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key) {
+void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key,
+                           const proto::Manifest& manifest) {
   for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job_id))) {
-    if (object.key < manifest_key) store.Delete(object.key);
+    if (object.key >= manifest_key) continue;
+    // So only the first checkpoint of a definition lists the others.
+    if (GetDefinitionKey(object.key) == manifest.definition().key()) DeleteEarlierDefinitions(store, job_id, manifest);
+    store.Delete(object.key);
   }
 }
 
@@ -67,6 +78,8 @@ void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job
     // The key of an interrupted restore's marker extends that of the manifest.
     if (object.key < first_later_key && !object.key.starts_with(job.manifest_key())) store.Delete(object.key);
   }
+  if (proto::Manifest record; ReadStoredMessage(store, job.manifest_key(), record))
+    DeleteEarlierDefinitions(store, job.job_id(), record);
 }
 
 void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted) {
@@ -74,7 +87,7 @@ void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t n
   // A job without a checkpoint of its own may import the parts of another savepoint.
   const auto may_import_parts = [&] {
     return may_be_resubmitted &&
-           ReadManifest(store, job.manifest_key()).checkpoint_id() == job.restored_checkpoint_id();
+           ReadCheckpointRecord(store, job.manifest_key()).checkpoint_id() == job.restored_checkpoint_id();
   };
   if (job.state() == proto::JobRecord::FINISHED && !may_import_parts()) return DeleteAllParts(store, job.job_id());
   DeleteAbandonedParts(store, job, next_id);

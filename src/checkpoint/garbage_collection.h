@@ -28,8 +28,10 @@ void DeleteAbandonedParts(ObjectStore& store, const proto::JobRecord& job, uint6
 // For a job whose log entry says that it has finished.
 void DeleteAllParts(ObjectStore& store, const std::string& job_id);
 
-// `manifest_key` must be that of a checkpoint which the log refers to, or has referred to.
-void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key);
+// `manifest_key` must be that of a checkpoint which the log refers to, or has referred to. Also deletes the
+// definitions before that of `manifest`: later manifests have the same or a greater key.
+void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key,
+                           const proto::Manifest& manifest);
 
 // Also deletes the manifests that were written after the job's own, but never recorded. `job` must be from a log entry
 // after which only manifests with at least `next_id` can be recorded.

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
 
@@ -97,7 +98,35 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
   return state;
 }
 
+void WriteCheckpointRecord(ObjectStore& store, const std::string& key, proto::Manifest& manifest) {
+  proto::Manifest record = manifest;
+  proto::JobDefinition definition;
+  definition.set_allocated_spec(record.release_spec());
+  definition.set_allocated_identity(record.release_identity());
+  record.mutable_spec()->mutable_sink_locations()->Swap(definition.mutable_spec()->mutable_sink_locations());
+  const std::string bytes = EncodeStoredMessage(definition);
+  proto::Extent& extent = *manifest.mutable_definition();
+  if (const uint64_t checksum = ComputeChecksum(bytes); extent.checksum() != checksum) {
+    extent.set_key(GetDefinitionKey(key));
+    extent.set_size(bytes.size());
+    extent.set_checksum(checksum);
+    CreateObject(store, extent.key(), bytes);
+  }
+  *record.mutable_definition() = extent;
+  WriteStoredMessage(store, key, record);
+}
+
 proto::Manifest ReadManifest(ObjectStore& store, const std::string& key) {
+  proto::Manifest manifest = ReadCheckpointRecord(store, key);
+  if (!manifest.has_definition()) return manifest;
+  proto::JobDefinition definition;
+  DecodeStoredMessage(manifest.definition().key(), ReadExtent(store, manifest.definition()), definition);
+  manifest.mutable_spec()->MergeFrom(definition.spec());
+  manifest.set_allocated_identity(definition.release_identity());
+  return manifest;
+}
+
+proto::Manifest ReadCheckpointRecord(ObjectStore& store, const std::string& key) {
   proto::Manifest manifest;
   if (!ReadStoredMessage(store, key, manifest)) {
     throw JobError("store object '{}' is missing, but the log refers to it", key);

@@ -16,7 +16,15 @@ namespace lockstep {
 
 using ProgressList = google::protobuf::RepeatedPtrField<proto::PartitionProgress>;
 
+// Returns the checkpoint's record together with the spec and the identity of its JobDefinition.
 proto::Manifest ReadManifest(ObjectStore& store, const std::string& key);
+
+// Returns the record alone.
+proto::Manifest ReadCheckpointRecord(ObjectStore& store, const std::string& key);
+
+// Writes the checkpoint's record. Before that, unless `manifest` refers to a JobDefinition with its spec and identity,
+// writes one and sets that reference.
+void WriteCheckpointRecord(ObjectStore& store, const std::string& key, proto::Manifest& manifest);
 
 // Whether an attempt of `job` from `manifest` continues an earlier one, so that consumers are waiting for its output.
 inline bool IsRestored(const proto::JobRecord& job, const proto::Manifest& manifest) {

@@ -101,10 +101,11 @@ std::optional<std::string> FindQueryDifference(const proto::PlanIdentity& saved,
 
 std::optional<std::string> FindTableDifference(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
   for (const auto& table : current.tables()) {
-    const auto saved_table = std::ranges::find(saved.tables(), table.name(), &proto::PlanIdentity::Table::name);
+    const auto saved_table =
+        std::ranges::find(saved.tables(), table.table_index(), &proto::PlanIdentity::Table::table_index);
     if (saved_table == saved.tables().end()) return fmt::format("it does not use table '{}'", table.name());
-    if (saved_table->table_index() != table.table_index()) {
-      return fmt::format("table '{}' has moved among the CREATE TABLE statements", table.name());
+    if (saved_table->name() != table.name()) {
+      return fmt::format("its table '{}' is now named '{}'", saved_table->name(), table.name());
     }
     if (saved_table->location_hash() != table.location_hash()) {
       return fmt::format("the connector, path or topic of table '{}' has changed", table.name());
@@ -216,12 +217,9 @@ void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec) {
 
 const proto::PlanIdentity::Table* FindSameTable(const proto::PlanIdentity& identity,
                                                 const proto::PlanIdentity::Table& table) {
-  auto found = std::ranges::find(identity.tables(), table.name(), &proto::PlanIdentity::Table::name);
-  if (found == identity.tables().end()) {
-    found = std::ranges::find(identity.tables(), table.table_index(), &proto::PlanIdentity::Table::table_index);
-    if (found == identity.tables().end() || IsSource(*found) || IsSource(table)) return nullptr;
-  }
-  return found->location_hash() == table.location_hash() ? &*found : nullptr;
+  const auto found =
+      std::ranges::find(identity.tables(), table.table_index(), &proto::PlanIdentity::Table::table_index);
+  return found != identity.tables().end() && found->location_hash() == table.location_hash() ? &*found : nullptr;
 }
 
 std::vector<std::string> ListTableChanges(const proto::PlanIdentity::Table& saved,

@@ -21,7 +21,7 @@ void AddStateName(const StateName& name, proto::JobSpec& spec);
 // Replaces the state names and query outlines of `spec` with those of `plan`.
 void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec);
 
-// Returns the table of `identity` that has the data of `table`, or nullptr. A sink may have another name.
+// Returns the table of `identity` that has the id and the location of `table`, or nullptr.
 const proto::PlanIdentity::Table* FindSameTable(const proto::PlanIdentity& identity,
                                                 const proto::PlanIdentity::Table& table);
 

@@ -15,6 +15,7 @@ inline constexpr int kOverrideDestination = -2;
 
 inline constexpr const char* kStoreIdKey = "store-id";
 inline constexpr std::string_view kLogPrefix = "log/";
+inline constexpr std::string_view kDefinitionDirectory = "definitions/";
 inline constexpr std::string_view kManifestDirectory = "manifests/";
 inline constexpr std::string_view kPartDirectory = "parts/";
 inline constexpr std::string_view kUnjoinedNodePrefix = "unjoined/";
@@ -33,6 +34,11 @@ inline std::string GetManifestPrefix(std::string_view job_id) {
 // `manifest_id` comes from the log's counter. The random `nonce` separates writers that took the same id.
 inline std::string GetManifestKey(std::string_view job_id, uint64_t manifest_id, uint64_t nonce) {
   return fmt::format("{}{:020}-{:016x}", GetManifestPrefix(job_id), manifest_id, nonce);
+}
+
+// A definition is named after the first manifest that refers to it.
+inline std::string GetDefinitionKey(std::string_view manifest_key) {
+  return fmt::format("{}{}", kDefinitionDirectory, manifest_key.substr(kManifestDirectory.size()));
 }
 
 inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("{}{}-", kPartDirectory, job_id); }

@@ -9,7 +9,6 @@
 #include "audit/consumed_skips.h"
 #include "audit/replay_input.h"
 #include "checkpoint/audit_trail.h"
-#include "checkpoint/hinted_tables.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/query_selection.h"
@@ -132,9 +131,8 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, stored_job);
   options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
-  ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job.plan, job.connectors);
+  job.connectors = plan.connectors;
   job.plan = plan.logical_plan;
-  job.connectors.snapshot_store->AttachJobStore(store);
   for (const int query_index : options.query_indexes) {
     for (const auto& [index, table] : ListScannedTables(*job.plan.queries[query_index].root)) {
       if (options.inputs.contains(index)) continue;

@@ -8,12 +8,12 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
-#include "checkpoint/hinted_tables.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/part_servers.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/retrying_store.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/stored_plan.h"
 #include "cli/child_nodes.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
@@ -22,6 +22,7 @@
 #include "cli/progress_line.h"
 #include "cluster/jobs/job_admission.h"
 #include "cluster/transport/tcp_connection.h"
+#include "job_change/plan_continuation.h"
 #include "reference/driver/override_text.h"
 #include "replay/input_checks.h"
 #include "server/job_submission.h"
@@ -171,6 +172,21 @@ proto::Manifest ReadLastCheckpoint(ObjectStore& store) {
   return manifest.checkpoint_id() == 0 ? proto::Manifest() : manifest;
 }
 
+// `overrides` have the table ids of `submitted_plan`.
+std::shared_ptr<const PhysicalPlan> LoadRunPlan(const PhysicalPlan& submitted_plan,
+                                                std::optional<std::vector<WatermarkOverride>> overrides,
+                                                const proto::JobSpec& spec) {
+  const LogicalPlan stored_plan = LoadStoredPlan(spec, &submitted_plan.compiled_plan);
+  auto plan = std::make_shared<PhysicalPlan>(
+      CreatePhysicalPlan(stored_plan, ContinueConnectors(submitted_plan, stored_plan, std::filesystem::current_path()),
+                         GetPlannerOptions(spec)));
+  if (!overrides) return plan;
+  for (WatermarkOverride& entry : *overrides)
+    entry.partition_id = ConvertPartitionId(entry.partition_id, submitted_plan, stored_plan);
+  plan->replayed_overrides = GroupOverrides(*overrides);
+  return plan;
+}
+
 void RunJob(const RunArguments& arguments) {
   const auto start_time = std::chrono::steady_clock::now();
   NodeConfiguration configuration = ConfigureNode(arguments.node, arguments.node_count);
@@ -187,27 +203,21 @@ void RunJob(const RunArguments& arguments) {
   } catch (const PlanError& error) {
     throw QuoteJobFile(job, error);
   }
-  std::optional<OverridesByPartition> replayed_overrides;
+  std::optional<std::vector<WatermarkOverride>> overrides;
   if (!arguments.override_path.empty()) {
-    const std::vector<WatermarkOverride> overrides =
-        ReadOverrideFile(job.plan, arguments.override_path, job.connectors);
-    spec.set_replayed_overrides_hash(ComputeChecksum(EncodeOverrides(overrides)) | 1);
-    replayed_overrides = GroupOverrides(overrides);
+    overrides = ReadOverrideFile(job.plan, arguments.override_path, job.connectors);
+    spec.set_replayed_overrides(EncodeOverrides(*overrides));
+    spec.set_replayed_overrides_hash(ComputeChecksum(spec.replayed_overrides()) | 1);
   }
-  const PlanProvider plan_provider = [job, replayed_overrides](const proto::JobSpec& stored_spec) {
-    JobFile stored_job = job;
-    ApplyHintedTables(stored_spec, std::filesystem::current_path(), stored_job.plan, stored_job.connectors);
-    auto plan = std::make_shared<PhysicalPlan>(PlanJobFile(stored_job, GetPlannerOptions(stored_spec)));
-    plan->replayed_overrides = replayed_overrides;
-    return plan;
-  };
-  const std::shared_ptr<const PhysicalPlan> plan = plan_provider(spec);
+  const auto plan = std::make_shared<PhysicalPlan>(PlanJobFile(job, GetPlannerOptions(spec)));
+  if (overrides) plan->replayed_overrides = GroupOverrides(*overrides);
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
   const int core_count = GetAvailableCpuCount();
-  if (replayed_overrides) {
-    CheckUnreadBackfillInput(plan->logical_plan, plan->connectors,
-                             ReadLastCheckpoint(*CreateRetryingStore(store, WaitForStore)), core_count);
+  if (overrides) {
+    const proto::Manifest manifest = ReadLastCheckpoint(*CreateRetryingStore(store, WaitForStore));
+    const PhysicalPlan job_plan = ContinueStoredPlan(*plan, manifest, spec.working_directory());
+    CheckUnreadBackfillInput(job_plan.logical_plan, job_plan.connectors, manifest, core_count);
   }
   if (arguments.job.is_dry_run) {
     const auto preview_admission = [&] { return PreviewAdmission(*store, spec, *plan); };
@@ -223,7 +233,7 @@ void RunJob(const RunArguments& arguments) {
 
   ResourceUsage child_usage;
   if (IsJobActive(entry.jobs(0))) {
-    configuration.plan_provider = plan_provider;
+    configuration.plan_provider = std::bind_front(LoadRunPlan, std::cref(*plan), overrides);
     configuration.node.run_id = entry.run_id();
     configuration.node.initial_node_count = arguments.node_count;
     configuration.stops_jobs_on_signal = arguments.node_count == 1;
@@ -243,10 +253,10 @@ void RunJob(const RunArguments& arguments) {
         fmt::format("The job has already finished. To run it anew, remove '{}' and its output.", arguments.node.store));
   }
   const std::shared_ptr<ObjectStore> outcome_store = CreateRetryingStore(store, WaitForStoreOrSignal);
-  JobStatus status{.record = ReadOwnJob(*outcome_store, entry.run_id()), .plan = plan};
+  JobStatus status{.record = ReadOwnJob(*outcome_store, entry.run_id())};
   status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*outcome_store, status.record.manifest_key()));
   if (!IsJobActive(entry.jobs(0)) || arguments.node_count > 1) CollectFinishedJob(*store);
-  if (!status.manifest->spec().hinted_tables().empty()) status.plan = plan_provider(status.manifest->spec());
+  status.plan = std::make_shared<PhysicalPlan>(ContinueStoredPlan(*plan, *status.manifest, spec.working_directory()));
   ReportOutcome(arguments, status, child_usage, std::chrono::steady_clock::now() - start_time);
   if (IsJobActive(entry.jobs(0))) {
     CheckConsumedBackfillInput(status.plan->logical_plan, status.plan->connectors, *status.manifest, core_count);

@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "audit/replay_input.h"
-#include "checkpoint/hinted_tables.h"
 #include "cli/flink_output.h"
 #include "cli/job_file.h"
 #include "cli/machine_resources.h"
@@ -124,9 +123,9 @@ class ShadowDiff {
     if (!options.store.empty()) {
       store_ = OpenObjectStore(options.store);
       const StoredJob stored_job = ReadStoredJob(*store_, options.job_name);
-      PlanStoredJob(job_path, store_, stored_job);  // The store refers to tables by their indexes in the job's SQL.
-      ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job_.plan, job_.connectors);
-      job_.connectors.snapshot_store->AttachJobStore(store_);
+      const PhysicalPlan stored_plan = PlanStoredJob(job_path, store_, stored_job);
+      job_.plan = stored_plan.compiled_plan;
+      job_.connectors = stored_plan.connectors;
       job_id_ = stored_job.record.job_id();
     }
     if (!options.override_path.empty()) {

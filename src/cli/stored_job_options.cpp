@@ -1,9 +1,9 @@
 #include "cli/stored_job_options.h"
 
-#include "checkpoint/hinted_tables.h"
-#include "checkpoint/identity_migration.h"
 #include "checkpoint/plan_identity.h"
 #include "cli/job_file.h"
+#include "job_change/plan_continuation.h"
+#include "migration/identity_migration.h"
 
 namespace lockstep {
 
@@ -16,7 +16,9 @@ void StoredJobArguments::AddTo(CLI::App& command) {
 PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, std::shared_ptr<ObjectStore> store,
                            const StoredJob& job) {
   JobFile job_file = LoadJobFile(job_path);
-  ApplyHintedTables(job.manifest.spec(), std::filesystem::current_path(), job_file.plan, job_file.connectors);
+  const std::filesystem::path directory = std::filesystem::current_path();
+  job_file.plan = ContinueStoredPlan(PlanJobFile(job_file, {}), job.manifest, directory).compiled_plan;
+  job_file.connectors = CreateConnectors(job_file.plan, directory);
   proto::Manifest manifest = job.manifest;
   PhysicalPlan plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
   if (MigrateIdentity(plan, manifest)) plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "expression/kernel_signature.h"
 #include "expression/row_evaluator.h"
 
 namespace lockstep {
@@ -63,6 +64,7 @@ bool IsNotNull(const FunctionCall& call, const DataType& type) {
 }
 
 ExpressionPtr FinishCall(FunctionCall call, DataType type, KernelPtr kernel) {
+  if (kernel) kernel = AttachSignature(std::move(kernel), call);
   // A direct test for NULL does see the overflow, as does IN when it converts a constant.
   for (ExpressionPtr& argument : call.arguments) {
     const bool is_converted_candidate = call.name == "=" && argument->function_name == "CAST" &&
@@ -82,7 +84,7 @@ ExpressionPtr FinishCall(FunctionCall call, DataType type, KernelPtr kernel) {
                                                         .is_serialized = call.is_serialized,
                                                         .is_not_null = is_not_null,
                                                         .node_count = node_count});
-  return ProducesRawJson(*result) ? result : FoldConstantCall(result);
+  return call.stored_type || ProducesRawJson(*result) ? result : FoldConstantCall(result);
 }
 
 }  // namespace
@@ -158,7 +160,9 @@ DataType FunctionCall::CastArgumentsToFlinkCommonType() {
 }
 
 void FunctionCall::SetDefault(size_t index, Value value, TypeKind kind) {
-  if (size() == index) arguments.push_back(MakeLiteral(std::move(value), {kind}));
+  if (size() != index) return;
+  arguments.push_back(MakeLiteral(std::move(value), {kind}));
+  ++default_count;
 }
 
 ExpressionPtr FunctionCall::Resolve(const std::string& function_name,
@@ -182,6 +186,10 @@ ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType
 }
 
 ExpressionPtr RequireNoOverflow(const ExpressionPtr& argument) {
+  return BindOverflowCheck({"REQUIRE_NOT_NULL", {argument}});
+}
+
+ExpressionPtr BindOverflowCheck(const FunctionCall& call) {
   const auto require_value = [](std::optional<Int128> value) {
     if (!value)
       throw JobError(
@@ -189,7 +197,7 @@ ExpressionPtr RequireNoOverflow(const ExpressionPtr& argument) {
           "TRY_CAST");
     return *value;
   };
-  return FunctionCall{"REQUIRE_NOT_NULL", {argument}}.Bind(argument->type, require_value, kCanFail);
+  return call.Bind(call.GetType(0), require_value, kCanFail);
 }
 
 bool IsTooLargeToFold(const Expression& call, const Value& result) {

@@ -31,7 +31,11 @@ struct FunctionCall {
   std::string name;
   std::vector<ExpressionPtr> arguments;
   TimeZone time_zone;
-  bool is_serialized = false;  // See Expression.
+  bool is_serialized = false;                    // See Expression.
+  int default_count = 0;                         // Of the last arguments, which SetDefault has added.
+  std::vector<ExpressionPtr> field_expressions;  // For a kernel that applies one to each field of a nested argument.
+  // The result type, if a stored plan only needs the kernel again (kernel_signature.h). Constants are then not folded.
+  std::optional<DataType> stored_type;
 
   size_t size() const { return arguments.size(); }
   const DataType& GetType(size_t index) const { return arguments[index]->type; }
@@ -84,6 +88,10 @@ ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType
 
 // Returns the call REQUIRE_NOT_NULL, which fails the job if the DECIMAL `argument` is NULL.
 ExpressionPtr RequireNoOverflow(const ExpressionPtr& argument);
+ExpressionPtr BindOverflowCheck(const FunctionCall& call);
+
+// Binds the call CAST or TRY_CAST. Returns nullptr if its argument has no cast to `type`.
+ExpressionPtr BindCast(const FunctionCall& call, const DataType& type);
 
 // Whether a JSON constructor embeds the result of `expression` as JSON instead of as a string.
 inline bool ProducesRawJson(const Expression& expression) {

@@ -36,16 +36,22 @@ ColumnPtr RemoveElementsOfNullRows(std::span<const ColumnPtr> arguments, const D
 
 }  // namespace
 
-ExpressionPtr MakeOrdinalArray(const ExpressionPtr& array) {
+ExpressionPtr MakeOrdinalArray(const ExpressionPtr& array) { return BindOrdinalArray({"$ORDINALS", {array}}); }
+
+ExpressionPtr BindOrdinalArray(const FunctionCall& call) {
   const auto number_elements = [](const Row& elements) {
     Row ordinals;
     while (ordinals.size() < elements.size()) ordinals.push_back({std::ssize(ordinals) + 1});
     return ordinals;
   };
-  return BindWithColumnLoop({"$ORDINALS", {array}}, MakeArrayType({TypeKind::kInt}), number_elements, NumberElements);
+  return BindWithColumnLoop(call, MakeArrayType({TypeKind::kInt}), number_elements, NumberElements);
 }
 
 ExpressionPtr SkipNullRows(const ExpressionPtr& array, const ExpressionPtr& row_array) {
+  return BindNullRowSkipping({"$SKIP_NULL_ROWS", {array, row_array}});
+}
+
+ExpressionPtr BindNullRowSkipping(const FunctionCall& call) {
   const auto remove_elements = [](const Row& elements, const Row& rows) {
     Row kept_elements;
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -53,8 +59,7 @@ ExpressionPtr SkipNullRows(const ExpressionPtr& array, const ExpressionPtr& row_
     }
     return kept_elements;
   };
-  return BindWithColumnLoop({"$SKIP_NULL_ROWS", {array, row_array}}, array->type, remove_elements,
-                            RemoveElementsOfNullRows);
+  return BindWithColumnLoop(call, call.GetType(0), remove_elements, RemoveElementsOfNullRows);
 }
 
 }  // namespace lockstep

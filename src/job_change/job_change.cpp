@@ -6,7 +6,6 @@
 #include <ranges>
 #include <set>
 
-#include "checkpoint/identity_migration.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
@@ -15,6 +14,7 @@
 #include "job_change/sink_change.h"
 #include "job_change/source_starts.h"
 #include "job_change/state_change_causes.h"
+#include "migration/identity_migration.h"
 #include "plan/result_bounds.h"
 #include "types/order_key.h"
 
@@ -129,12 +129,13 @@ class JobChange {
       const bool was_removed = std::ranges::count(spec.removed_source_indexes(), index) != 0;
       const bool was_read =
           was_removed || std::ranges::count(manifest_.tables(), index, &proto::TablePartitions::table_index) != 0;
-      if (kept != nullptr ? kept->table_index() != index || (is_source && was_removed) : was_read) {
-        throw PlanError(location,
-                        "table '{}' has moved among the CREATE TABLE statements, or replaces a source that "
-                        "the job has read with another 'connector', 'path', 'topic' or 'topic-pattern'; keep the "
-                        "existing statements, and add new ones after them",
-                        table.name());
+      LOCKSTEP_CHECK(kept == nullptr || kept->table_index() == index, "table '{}' has lost its id", table.name());
+      if (kept != nullptr ? is_source && was_removed : was_read) {
+        throw PlanError(
+            location,
+            "table '{}' replaces a source that the job has read with another 'connector', 'path', 'topic' or "
+            "'topic-pattern', or that has lost its last query; give it a new name",
+            table.name());
       }
       if (kept != nullptr && was_read && is_source) ChangeKeptSource(*kept, table, location, spec);
       if (plan_.connectors.sinks.contains(index) && FindSameSink(saved_, table) == nullptr)

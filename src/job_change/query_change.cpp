@@ -15,7 +15,6 @@
 #include "job_change/event_time_change.h"
 #include "job_change/kept_history.h"
 #include "job_change/sink_change.h"
-#include "job_change/sink_rename.h"
 #include "job_change/state_adoption.h"
 #include "job_change/time_zone_change.h"
 #include "physical/condition_hoisting.h"
@@ -23,6 +22,7 @@
 #include "physical/query_nodes.h"
 #include "plan/connector_traits.h"
 #include "plan/fingerprint.h"
+#include "plan/table_replacement.h"
 #include "types/timestamp_text.h"
 
 namespace lockstep {
@@ -40,9 +40,8 @@ std::vector<int> MatchQueries(const Identity& saved, const Identity& current) {
       for (int index = 0; index < current.queries_size(); ++index) {
         const Identity::Query& query = current.queries(index);
         if (saved_indexes[index] == kNewQuery && query.state_fingerprint() == saved_query.state_fingerprint() &&
-            (query.sink_name() == saved_query.sink_name() || query.sink_index() == saved_query.sink_index()) &&
-            (!must_be_equal ||
-             (query.fingerprint() == saved_query.fingerprint() && query.sink_name() == saved_query.sink_name()))) {
+            query.sink_index() == saved_query.sink_index() &&
+            (!must_be_equal || query.fingerprint() == saved_query.fingerprint())) {
           saved_indexes[index] = saved_index;
           break;
         }

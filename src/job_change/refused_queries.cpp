@@ -11,8 +11,7 @@ void EnforceRefusalsOfChangedQueries(const LogicalPlan& plan, const proto::PlanI
   for (int index = 0; index < current.queries_size(); ++index) {
     const proto::PlanIdentity::Query& query = current.queries(index);
     const auto is_same_query = [&](const proto::PlanIdentity::Query& other) {
-      return other.fingerprint() == query.fingerprint() &&
-             (other.sink_name() == query.sink_name() || other.sink_index() == query.sink_index());
+      return other.fingerprint() == query.fingerprint() && other.sink_index() == query.sink_index();
     };
     if (!plan.queries[index].refusals.empty() && std::ranges::none_of(saved.queries(), is_same_query))
       EnforceRefusals(plan.queries[index]);

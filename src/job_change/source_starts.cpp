@@ -99,8 +99,11 @@ std::optional<proto::FirstListing> FindSavedListingKey(const PhysicalPlan& plan,
   }
   // Release 0.2.0 stored no hashes, and kept a listing whatever the startup options were.
   const proto::PlanIdentity current = ComputePlanIdentity(plan);
-  const proto::PlanIdentity::Table* same = FindSameTable(current, *saved);
-  if (same == nullptr || FindChangedFixedOption(manifest.identity(), current)) return std::nullopt;
+  // Tables keep no id before the first checkpoint.
+  const auto same = std::ranges::find(current.tables(), saved->name(), &proto::PlanIdentity::Table::name);
+  if (same == current.tables().end() || same->location_hash() != saved->location_hash() ||
+      FindChangedFixedOption(manifest.identity(), current))
+    return std::nullopt;
   return ComputeListingKey(*plan.logical_plan.tables[same->table_index()]);
 }
 

@@ -4,13 +4,13 @@
 #include <map>
 #include <set>
 
-#include "checkpoint/hinted_tables.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
 #include "expression/zone_conversion.h"
 #include "job_change/time_zone_change.h"
 #include "physical/condition_hoisting.h"
 #include "physical/query_nodes.h"
+#include "plan/table_replacement.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -120,7 +120,7 @@ class StateAdopter {
     const Query& query = plan_.logical_plan.queries[index];
     const proto::PlanIdentity::Query& saved_query = saved_.queries(saved_index);
     if (result_.saved_indexes[index] != kNewQuery || std::ranges::count(result_.saved_indexes, saved_index) != 0 ||
-        (query.sink->name != saved_query.sink_name() && query.sink->table_index != saved_query.sink_index())) {
+        query.sink->table_index != saved_query.sink_index()) {
       return;
     }
     const auto match_root = [&](const LogicalNodePtr& root) {
@@ -205,8 +205,8 @@ class StateAdopter {
     const auto [entry, is_new] = queries_by_zone_.try_emplace(zone.name());
     try {
       if (is_new)
-        entry->second = CompileJob(plan_.logical_plan.sql,
-                                   {.time_zone = zone, .reserved_table_indexes = ListHintedTables(plan_.logical_plan)})
+        entry->second = AssignTables(CompileJob(plan_.logical_plan.sql, {.time_zone = zone}),
+                                     ListTableAssignments(plan_.logical_plan))
                             .queries;
     } catch (const PlanError&) {
       entry->second.clear();

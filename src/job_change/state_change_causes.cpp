@@ -66,13 +66,13 @@ std::string DescribeRowCause(const Query& query) {
 }  // namespace
 
 std::map<std::string, std::string> ListStateChangeCauses(const LogicalPlan& plan, const proto::Manifest& saved) {
-  std::map<std::string, std::set<std::string>> saved_fingerprints;  // By sink name.
+  std::map<TableId, std::set<std::string>> saved_fingerprints;  // By sink.
   for (const auto& query : saved.identity().queries())
-    saved_fingerprints[query.sink_name()].insert(query.state_fingerprint());
+    saved_fingerprints[query.sink_index()].insert(query.state_fingerprint());
   const bool precedes_third_release = saved.spec().query_outlines().empty();
   std::map<std::string, std::string> causes;
   for (const Query& query : plan.queries) {
-    const auto fingerprints = saved_fingerprints.find(query.sink->name);
+    const auto fingerprints = saved_fingerprints.find(query.sink->table_index);
     if (fingerprints == saved_fingerprints.end() || !ContainsStatefulNode(*query.unfiltered_root) ||
         fingerprints->second.contains(ComputeStateFingerprint(*query.unfiltered_root))) {
       continue;

@@ -59,7 +59,7 @@ std::string FindSessionAssignFallbackReason(ReplacedNode node, const PlannerOpti
   node.mode = ExecutionMode::kReference;
   node.needs_ordered_input = true;
   const bool has_reference_state =
-      options.uses_version1_operators ||
+      options.keeps_reference_sessions ||
       options.state_names.contains(FindOrCreateStateName({}, "", GetOperatorIdentity(node)).key);
   return has_reference_state ? "the checkpoint has the reference operator's state for this SESSION" : "";
 }

@@ -14,6 +14,7 @@
 #include "physical/operator_steps.h"
 #include "physical/pipeline_assignment.h"
 #include "physical/row_operator_adapter.h"
+#include "physical/shared_checks.h"
 #include "physical/sink_order.h"
 #include "physical/stream_union.h"
 #include "physical/watermark_nodes.h"
@@ -392,10 +393,13 @@ void CheckStateIdsAreUnique(const PhysicalPlan& plan) {
 }  // namespace
 
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
+  LogicalPlan compiled_plan = logical_plan;
+  ShareChecks(logical_plan.queries);
   ApplyHoistedConditions(options.query_starts, logical_plan);
   ApplyQueryStarts(options.query_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
   plan.options = options;
+  plan.compiled_plan = std::move(compiled_plan);
   plan.skips_failing_results = SkipsFailingResults(plan.logical_plan);
   PhysicalPlanner(plan, options).PlanQueries();
   for (PhysicalNode& node : plan.nodes) {
@@ -418,7 +422,8 @@ std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const 
   options.partition_counts = std::move(partition_counts);
   options.skippable_tables = std::move(skippable_tables);
   options.separate_scopes = std::move(separate_scopes);
-  auto adapted_plan = std::make_shared<PhysicalPlan>(CreatePhysicalPlan(plan->logical_plan, plan->connectors, options));
+  auto adapted_plan =
+      std::make_shared<PhysicalPlan>(CreatePhysicalPlan(plan->compiled_plan, plan->connectors, options));
   adapted_plan->replayed_overrides = plan->replayed_overrides;
   return adapted_plan;
 }

@@ -151,7 +151,7 @@ struct PlannerOptions {
   std::vector<QueryStart> query_starts;  // By query index, or empty.
   StateNames state_names;                // Those that the job has assigned.
   const SignatureScheme* signature_scheme = &kFingerprintScheme;
-  bool uses_version1_operators = false;     // SESSION without an aggregate then keeps its reference operator.
+  bool keeps_reference_sessions = false;    // For SESSION without an aggregate.
   int64_t checkpoint_interval_ms = 10'000;  // It shapes only operators without state.
   std::vector<int> partition_counts;        // By table index, or empty if they are not known yet.
   std::set<uint32_t> separate_scopes;       // The queries of each of these scopes have a ScanMode of their own.
@@ -168,6 +168,8 @@ struct PhysicalPlan {
   // If set, these take the place of every decision that depends on timing.
   std::optional<OverridesByPartition> replayed_overrides;
   PlannerOptions options;
+  // `logical_plan` before the starts of its queries, and the checks of other queries, were applied. A job stores it.
+  LogicalPlan compiled_plan;
   bool skips_failing_results = false;  // See types/failing_results.h.
 };
 

@@ -19,20 +19,8 @@ std::string IdentifySubtree(const LogicalNode& root, uint64_t start_checkpoint_i
   return builder.Finish();
 }
 
-std::string FormatVersion1Expression(const Expression& expression, std::span<const std::string> column_signatures) {
-  if (column_signatures.empty()) return ToString(expression);
-  return ToString(*ReplaceColumns(std::make_shared<Expression>(expression), [&](const Expression& column) {
-    return std::make_shared<Expression>(Expression{.kind = Expression::Kind::kCall,
-                                                   .type = column.type,
-                                                   .function_name = "$" + column_signatures[column.column_index]});
-  }));
-}
-
 }  // namespace
 
 const SignatureScheme kFingerprintScheme = {IdentifyNode, IdentifySubtree, ComputeFieldFingerprint, ComputeFingerprint};
-
-const SignatureScheme kVersion1Scheme = {FormatVersion1Signature, FormatVersion1Signature, FormatFieldName,
-                                         FormatVersion1Expression};
 
 }  // namespace lockstep

@@ -23,8 +23,4 @@ struct SignatureScheme {
 // share sources, transforms, combiners, exchanges and key tables, but no accumulator.
 extern const SignatureScheme kFingerprintScheme;
 
-// The display text that identified state in fingerprint version 1. It is ambiguous, so a plan with this scheme must
-// not run: it only tells under which ids such a checkpoint has its state.
-extern const SignatureScheme kVersion1Scheme;
-
 }  // namespace lockstep

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "expression/check_kind.h"
 #include "expression/map_cast_order.h"
 #include "plan/surrogate_marker.h"
 #include "plan/timestamp_digits.h"
@@ -34,8 +35,12 @@ std::string HashExpression(const Expression& expression, const FindColumn& find_
   if (DependsOnNestedTruncation(expression)) builder.Add(std::string("nested truncation"));
   if (DependsOnMapCastOrder(expression)) builder.Add(std::string("map cast order"));
   for (const ExpressionPtr& argument : expression.arguments) {
+    const bool is_check_name = expression.function_name == "$REQUIRE_SAME" &&
+                               &argument == &expression.arguments.back() &&
+                               argument->literal.Get<std::string>().starts_with('$');
     // The order of strings depends on `is_serialized`.
-    builder.Add(HashExpression(*argument, find_column),
+    builder.Add(is_check_name ? std::string(GetCheckDefinition(argument->literal.Get<std::string>()).fingerprint_id)
+                              : HashExpression(*argument, find_column),
                 argument->type.kind == TypeKind::kString && argument->is_serialized);
   }
   return builder.Finish();

@@ -9,7 +9,7 @@
 
 // A fingerprint is a 128-bit hash of a structure, in hexadecimal. It decides what queries share and which state they
 // keep. Fingerprints are stored, so changing one needs a new kFingerprintVersion and a migration
-// (checkpoint/identity_migration.h).
+// (migration/identity_migration.h).
 namespace lockstep {
 
 inline constexpr uint32_t kFingerprintVersion = 2;

@@ -214,12 +214,13 @@ struct Query {
   TablePtr sink;
   LogicalNodePtr root;
   SqlLocation location;
-  std::string version1_signature;  // Of the root without the filters of plan/result_bounds.h.
-  LogicalNodePtr unfiltered_root;  // The root without those filters.
+  LogicalNodePtr unfiltered_root;  // The root without the filters of plan/result_bounds.h.
   // The key of an upsert sink, if several windows write one key and so must be published in their order. Else empty.
   std::set<int> ordered_key_columns;
   bool has_hoisted_conditions = false;  // QueryStart::hoisted_conditions have been applied to `root`.
   std::vector<Refusal> refusals;        // See plan/refusals.h. Neither execution nor any fingerprint depends on them.
+  // Of the text that it is compiled from: its statement, views and tables, and the settings that shape a plan.
+  std::string source_digest;
 
   bool NeedsOrderedPublication() const { return !ordered_key_columns.empty(); }
 };
@@ -246,10 +247,6 @@ inline const JoinCondition* FindJoinCondition(const LogicalNode& node) {
   const auto* join = std::get_if<IntervalJoinNode>(&node.operation);
   return join != nullptr ? &join->condition : nullptr;
 }
-
-// Returns the text that identified a subtree in fingerprint version 1, for a query that started at the checkpoint with
-// `start_checkpoint_id`. Only the migration of such checkpoints uses it; see plan/fingerprint.h.
-std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_checkpoint_id);
 
 // Returns one line that describes the node itself, for people.
 std::string DescribeNode(const LogicalNode& node);

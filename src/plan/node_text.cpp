@@ -1,14 +1,11 @@
 #include <algorithm>
 #include <array>
-#include <ranges>
 #include <span>
 
-#include "plan/check_nodes.h"
 #include "plan/logical_plan.h"
 #include "plan/option_reader.h"
 #include "plan/surrogate_marker.h"
 
-// The text with `is_signature` is frozen: it locates the state in checkpoints of fingerprint version 1.
 namespace lockstep {
 namespace {
 
@@ -51,34 +48,16 @@ Field ResolveField(const TableDefinition& table, const FieldPath& path) {
 
 class NodePrinter {
  public:
-  NodePrinter(const LogicalNode& node, bool is_signature, uint64_t start_checkpoint_id = 0)
-      : node_(node), is_signature_(is_signature), start_checkpoint_id_(start_checkpoint_id) {}
+  explicit NodePrinter(const LogicalNode& node) : node_(node) {}
 
   std::string operator()(const ScanNode& scan) const {
     const auto format_field = [&](const FieldPath& path) {
       Field field = ResolveField(*scan.table, path);
       if (path.back() == kSurrogateMarker) field.name += " with surrogates";
-      if (!is_signature_) std::erase(field.name, '`');
-      return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
+      std::erase(field.name, '`');
+      return field.name;
     };
-    std::vector<FieldPath> fields = scan.fields;
-    // Below a stateful operator, only CalcNode::checks read marked fields and repeated metadata.
-    while (is_signature_ && !fields.empty() &&
-           (fields.back().back() == kSurrogateMarker || std::ranges::count(fields, fields.back()) > 1))
-      fields.pop_back();
-    std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(fields, format_field));
-    if (start_checkpoint_id_ != 0) text += fmt::format(" since checkpoint {}", start_checkpoint_id_);
-    if (!is_signature_ || scan.table->watermark == nullptr) return text;
-    std::vector<FieldPath> paths;
-    std::map<int, int> indexes;
-    for (const int column : CollectColumns(*scan.table->watermark)) {
-      indexes[column] = static_cast<int>(paths.size());
-      paths.push_back({column});
-    }
-    const ExpressionPtr watermark = ReplaceColumns(scan.table->watermark, [&](const Expression& column) {
-      return MakeColumnReference(indexes.at(column.column_index), column.type);
-    });
-    return fmt::format("{} watermark {} of [{}]", text, ToString(*watermark), FormatList(paths, format_field));
+    return fmt::format("Scan {} [{}]", scan.table->name, FormatList(scan.fields, format_field));
   }
 
   std::string operator()(const CalcNode& calc) const {
@@ -161,7 +140,6 @@ class NodePrinter {
 
  private:
   std::string FormatColumn(size_t column, size_t input_index = 0) const {
-    if (is_signature_) return fmt::format("${}", column);
     // A join's residual numbers the right columns after the left ones.
     while (column >= node_.inputs.at(input_index)->schema.size()) column -= node_.inputs[input_index++]->schema.size();
     return node_.inputs[input_index]->schema[column].name;
@@ -174,7 +152,6 @@ class NodePrinter {
   // Replaces each $index outside string literals.
   std::string FormatExpression(const Expression& expression) const {
     std::string text = ToString(expression);
-    if (is_signature_) return text;
     const std::vector<int> columns = CollectColumns(expression);
     std::string result;
     bool is_quoted = false;
@@ -206,7 +183,7 @@ class NodePrinter {
     if (call.function == AggregateFunction::kListAgg) text += fmt::format(", {:?}", call.delimiter);
     text += ")";
     if (call.filter_column >= 0) text += " FILTER " + FormatColumn(call.filter_column);
-    return is_signature_ ? text + " " + call.result_type.ToString() : text;
+    return text;
   }
 
   std::string FormatCondition(const JoinCondition& condition) const {
@@ -221,25 +198,10 @@ class NodePrinter {
   }
 
   const LogicalNode& node_;
-  bool is_signature_;
-  uint64_t start_checkpoint_id_;
 };
 
 }  // namespace
 
-std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_checkpoint_id) {
-  const auto format_input = [&](const LogicalNodePtr& input) {
-    return FormatVersion1Signature(*input, start_checkpoint_id);
-  };
-  // A Calc that exists only for its checks is no part of a saved plan.
-  if (IsCheckNode(node) || IsScanCheck(node)) return format_input(node.inputs[0]);
-  return fmt::format("{} {{{}}}",
-                     std::visit(NodePrinter(node, /*is_signature=*/true, start_checkpoint_id), node.operation),
-                     FormatList(node.inputs, format_input));
-}
-
-std::string DescribeNode(const LogicalNode& node) {
-  return std::visit(NodePrinter(node, /*is_signature=*/false), node.operation);
-}
+std::string DescribeNode(const LogicalNode& node) { return std::visit(NodePrinter(node), node.operation); }
 
 }  // namespace lockstep

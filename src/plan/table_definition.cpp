@@ -1,6 +1,7 @@
 #include "plan/table_definition.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "plan/surrogate_marker.h"
 
@@ -34,6 +35,27 @@ DataType GetFieldType(const TableDefinition& table, const FieldPath& path) {
                                              : &table.physical_columns[path.front()].type;
   for (const int index : RemoveSurrogateMarker(path).subspan(1)) type = &GetChildType(*type, index);
   return *type;
+}
+
+TableOption ExpandEnvironmentVariables(const std::string& key, const TableOption& option) {
+  constexpr std::string_view kPrefix = "${env:";
+  if (option.value.find(kPrefix) == std::string::npos) return option;
+  std::string result;
+  std::string_view rest = option.value;
+  for (size_t begin = rest.find(kPrefix); begin != std::string_view::npos; begin = rest.find(kPrefix)) {
+    result += rest.substr(0, begin);
+    rest.remove_prefix(begin + kPrefix.size());
+    const size_t end = rest.find('}');
+    if (end == std::string_view::npos)
+      throw PlanError(option.location, "option '{}' has ${{env: without a closing }}", key);
+    const std::string name(rest.substr(0, end));
+    const char* value = std::getenv(name.c_str());
+    if (value == nullptr)
+      throw PlanError(option.location, "option '{}' needs the environment variable '{}', which is not set", key, name);
+    result += value;
+    rest.remove_prefix(end + 1);
+  }
+  return {result.append(rest), option.location, option.value};
 }
 
 }  // namespace lockstep

@@ -13,7 +13,11 @@ namespace lockstep {
 struct TableOption {
   std::string value;
   SqlLocation location;
+  std::string unexpanded_value;  // As written, if `value` has replaced a ${env:NAME} in it. Otherwise empty.
 };
+
+// Returns `option` with each ${env:NAME} replaced by that environment variable. Throws PlanError if one is not set.
+TableOption ExpandEnvironmentVariables(const std::string& key, const TableOption& option);
 
 // A column that a connector provides or accepts outside the record's payload.
 struct MetadataColumn {
@@ -23,19 +27,32 @@ struct MetadataColumn {
   bool is_virtual = false;
 };
 
+// A table's index in its plan, by which positions, state and staged output refer to it. A new job numbers its tables in
+// the order of their declarations, and each keeps its id through all edits (job_change/table_ids.h).
+using TableId = int;
+
 // A CREATE TABLE statement. Its stored row is the physical columns followed by the metadata columns; the binder inlines
 // computed columns.
 struct TableDefinition {
+  // Unique in its plan. Fingerprints, the audit trail and the progress of Kafka sinks contain it, so it changes only
+  // with `declared_name`.
   std::string name;
-  int table_index = 0;  // Rank among the job's CREATE TABLE statements.
+  TableId table_index = 0;
   SqlLocation location;
   Schema physical_columns;
   std::vector<MetadataColumn> metadata_columns;
   ExpressionPtr watermark;  // A timestamp over the stored row, or nullptr.
   std::map<std::string, TableOption> options;
-  TimeZone time_zone;          // The job's zone.
-  ExpressionPtr event_time;    // Over the stored row; nullptr without a watermark.
-  bool is_redeclared = false;  // It reuses the name of a dropped or hidden table, so `name` has a suffix.
+  TimeZone time_zone;        // The job's zone.
+  ExpressionPtr event_time;  // Over the stored row; nullptr without a watermark.
+  // Its rank among the tables that the SQL declares. It is -1 for the entry of an id without a declaration.
+  int declaration_index = -1;
+  std::string source_digest;  // Of the text that its columns and expressions are compiled from.
+  std::string declared_name;  // As its CREATE TABLE statement writes it.
+  std::string hint_suffix;    // "_" and a digest of the OPTIONS hint that declares it, or empty.
+
+  // In a compiled plan: whether it reuses the name of a dropped or hidden table.
+  bool IsRedeclared() const { return name != declared_name + hint_suffix; }
 };
 
 using TablePtr = std::shared_ptr<const TableDefinition>;

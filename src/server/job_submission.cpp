@@ -1,8 +1,9 @@
 #include "server/job_submission.h"
 
-#include "checkpoint/hinted_tables.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_plan.h"
 #include "cluster/jobs/job_admission.h"
+#include "migration/job_conversion.h"
 #include "sql/compile_job.h"
 #include "sql/stored_sql.h"
 
@@ -120,9 +121,9 @@ ChangeReport DecodeChangeReport(const nlohmann::json& changes) {
 }
 
 std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec) {
-  LogicalPlan plan = CompileJob(spec.sql());
+  // A submission has no stored plan either, and its table ids are positions too.
+  LogicalPlan plan = spec.plan().empty() ? CompileUnconvertedJob(spec) : LoadStoredPlan(spec);
   JobConnectors connectors = CreateConnectors(plan, spec.working_directory());
-  ApplyHintedTables(spec, spec.working_directory(), plan, connectors);
   return std::make_shared<const PhysicalPlan>(
       CreatePhysicalPlan(std::move(plan), std::move(connectors), GetPlannerOptions(spec)));
 }

@@ -1,11 +1,11 @@
 #include "sql/compile_job.h"
 
+#include "plan/fingerprint.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
 #include "sql/plan_limits.h"
 #include "sql/planner/passes.h"
-#include "sql/planner/rewrites.h"
 #include "sql/settings.h"
 
 namespace lockstep {
@@ -30,10 +30,22 @@ class JobCompiler {
   JobCompiler(OptionMap settings, const CompileOptions& options)
       : settings_(std::move(settings)),
         window_end_bounds_(ReadWindowEndBounds(settings_)),
-        catalog_(options.time_zone.value_or(LoadJobTimeZone(settings_)), options.reserved_table_indexes),
+        catalog_(options.time_zone.value_or(LoadJobTimeZone(settings_))),
         options_(options) {}
 
-  void operator()(CreateTableStatement statement) {
+  template <typename QueryStatement>
+  void operator()(const QueryStatement& statement) {
+    const size_t query_count = queries_.size();
+    const std::string source_digest =
+        catalog_.HashResolvedSource(statement.token_digest, [&] { CompileStatement(statement); });
+    if (queries_.size() == query_count) return;
+    queries_.back().source_digest =
+        FingerprintBuilder(source_digest)
+            .Add(DropsNullViolations(settings_), window_end_bounds_.after, window_end_bounds_.until)
+            .Finish();
+  }
+
+  void CompileStatement(CreateTableStatement statement) {
     const RelationPtr query = statement.query ? QueryBinder(catalog_).BindQuery(*statement.query) : nullptr;
     const SyntaxName name = statement.name;
     if (query) statement.columns = DeriveSinkColumns(*query, name.location);
@@ -43,11 +55,11 @@ class JobCompiler {
              /*is_check_in_identity=*/StoresNullability(sink.statement) || DropsNullViolations(settings_));
   }
 
-  void operator()(const CreateViewStatement& statement) { catalog_.CreateView(statement.view, statement.mode); }
+  void operator()(const CreateViewStatement& statement) { catalog_.CreateView(statement); }
 
   void operator()(const DropStatement& statement) { catalog_.Drop(statement); }
 
-  void operator()(const InsertStatement& statement) {
+  void CompileStatement(const InsertStatement& statement) {
     const RelationPtr query = QueryBinder(catalog_).BindQuery(*statement.query);
     const BoundTable& sink = catalog_.GetTable(statement.sink);
     AddQuery(BindSinkColumns(query, sink, statement.column_names, statement.location), sink, statement.location,
@@ -60,7 +72,6 @@ class JobCompiler {
 
   LogicalPlan FinishPlan() {
     if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement");
-    ShareChecks(queries_);
     LimitSinkCount(queries_);
     return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -9,12 +9,10 @@
 
 namespace lockstep {
 
-// Selects the plan that an earlier version of a job had, which tells where a checkpoint has its state.
 struct CompileOptions {
-  bool uses_version1_constants = false;  // See ApplyVersion1Constants.
-  std::optional<TimeZone> time_zone;     // Replaces 'table.local-time-zone'.
-  // By table name. The other tables take the free indexes in their order.
-  std::map<std::string, int> reserved_table_indexes;
+  // These two select the plan that an earlier version of a job had, which tells where a checkpoint has its state.
+  std::optional<TimeZone> time_zone;          // Replaces 'table.local-time-zone'.
+  std::set<std::string_view> skipped_passes;  // By their names in sql/planner/passes.cpp.
   // Asserts the plan's invariants after each pass. Tests set it; it changes no plan and repeats a walk of the query for
   // each pass (journal/planner-passes.md).
   bool verifies_passes = false;

@@ -100,6 +100,8 @@ ExpressionPtr RandomExpressions::GenerateCall(const std::string& function_name) 
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     std::vector<ExpressionPtr> arguments(Pick(std::vector<size_t>{0, 1, 1, 2, 2, 2, 3, 3, 3, 4, 5}));
     for (ExpressionPtr& argument : arguments) argument = GenerateArgument();
+    if (function_name == "$REQUIRE_SAME" && !arguments.empty())
+      arguments.back() = MakeLiteral({std::string("$aggregate_form")}, {TypeKind::kString});
     try {
       ExpressionPtr call =
           function_name.ends_with("CAST")

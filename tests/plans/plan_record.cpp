@@ -2,6 +2,8 @@
 
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
+#include "migration/version1_plan.h"
+#include "migration/version1_signature.h"
 #include "physical/query_nodes.h"
 #include "sql/compile_job.h"
 
@@ -16,12 +18,12 @@ PhysicalPlan PlanJobSpec(const proto::JobSpec& spec) {
 void SetVersion1Hashes(const PhysicalPlan& plan, proto::PlanIdentity& identity) {
   const PlannerOptions options{.reference_fraction = plan.options.reference_fraction,
                                .signature_scheme = &kVersion1Scheme,
-                               .uses_version1_operators = true};
-  const PhysicalPlan old_plan = CreatePhysicalPlan(plan.logical_plan, plan.connectors, options);
+                               .keeps_reference_sessions = true};
+  const Version1Plan version1_plan = CompileVersion1Plan(plan.logical_plan, /*reduces_constants=*/true);
+  const PhysicalPlan old_plan = CreatePhysicalPlan(version1_plan.plan, plan.connectors, options);
   identity.clear_version1_state_id_hashes();
   for (int index = 0; index < identity.queries_size(); ++index) {
-    identity.mutable_queries(index)->set_version1_signature_hash(
-        ComputeChecksum(plan.logical_plan.queries.at(index).version1_signature));
+    identity.mutable_queries(index)->set_version1_signature_hash(version1_plan.signature_hashes.at(index));
     for (const StateName& name : ListQueryStateNames(old_plan, index)) {
       identity.add_version1_state_id_hashes(ComputeChecksum(name.state_id));
     }

@@ -9,9 +9,10 @@
 #include <set>
 #include <sstream>
 
-#include "checkpoint/identity_migration.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_plan.h"
 #include "formats/compression.h"
+#include "migration/identity_migration.h"
 #include "physical/query_nodes.h"
 #include "plans/plan_record.h"
 
@@ -75,6 +76,12 @@ std::string FindResumeDifference(proto::Manifest manifest) {
   try {
     PhysicalPlan plan = PlanJobSpec(manifest.spec());
     if (MigrateIdentity(plan, manifest)) plan = PlanJobSpec(manifest.spec());
+    // The rest applies to the plan that a node loads after the conversion.
+    const std::string explanation = ExplainPlan(plan);
+    StorePlan(plan.compiled_plan, *manifest.mutable_spec());
+    plan = CreatePhysicalPlan(LoadStoredPlan(manifest.spec()), plan.connectors, plan.options);
+    if (ExplainPlan(plan) != explanation) return "the stored plan has other operators than the compiled one";
+    plan.logical_plan.sql = manifest.spec().sql();
     CheckPlanMatchesManifest(plan, manifest);
     const std::set<std::string> state_ids = CollectStateIds(plan);
     for (const proto::StateName& name : manifest.spec().state_names()) {

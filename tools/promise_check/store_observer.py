@@ -44,8 +44,8 @@ def get_next_offset(position: int) -> int:
     return (position + (1 << ROW_INDEX_BITS) - 1) >> ROW_INDEX_BITS
 
 
-def parse_checkpoint(manifest: Fields) -> Checkpoint:
-    sinks = [get_bytes(parse_fields(query), 1).decode() for query in parse_fields(get_bytes(manifest, 2))[1]]
+def parse_checkpoint(manifest: Fields, definition: Fields) -> Checkpoint:
+    sinks = [get_bytes(parse_fields(query), 1).decode() for query in parse_fields(get_bytes(definition, 2))[1]]
     row_counts = get_packed_numbers(parse_fields(get_bytes(manifest, 9)), 1)
     partitions = sorted(map(parse_fields, manifest[6]), key=lambda progress: get_number(progress, 2))
     table_progress = parse_fields(get_bytes(parse_fields(get_bytes(partitions[0], 41)), 4))
@@ -66,6 +66,7 @@ class StoreObserver:
         self.log: list[LogEntry] = []
         self.listings: list[Listing] = []
         self._store = StoreReader(location)
+        self._definitions: dict[str, Fields] = {}
         self._absent_time = 0
         self._manifest_key = ""
         self._sequence = max((int(key.removeprefix("log/")) for key in self._store.list_objects("log/")), default=1)
@@ -122,7 +123,16 @@ class StoreObserver:
         if manifest_key == self._manifest_key:
             return None
         self._manifest_key = manifest_key
-        manifest = self._store.read_message(manifest_key)
-        if manifest is None:
-            raise RuntimeError(f"{manifest_key} was deleted before it was read, so the record would be incomplete")
-        return parse_checkpoint(manifest) if get_number(manifest, 4) > 0 else None
+        manifest = self._read_referenced_message(manifest_key)
+        if get_number(manifest, 4) == 0:
+            return None
+        definition_key = get_bytes(parse_fields(get_bytes(manifest, 540)), 1).decode()
+        if definition_key not in self._definitions:
+            self._definitions[definition_key] = self._read_referenced_message(definition_key)
+        return parse_checkpoint(manifest, self._definitions[definition_key])
+
+    def _read_referenced_message(self, key: str) -> Fields:
+        message = self._store.read_message(key)
+        if message is None:
+            raise RuntimeError(f"{key} was deleted before it was read, so the record would be incomplete")
+        return message

@@ -121,11 +121,11 @@ bool Handover::HasPredecessorAdvanced() const {
   return record != nullptr && record->manifest_key() != predecessor_record_.manifest_key();
 }
 
-void Handover::ApplyToJob(proto::JobRecord& record, proto::Manifest& manifest) const {
+void Handover::ApplyToJob(const PhysicalPlan& job_plan, proto::JobRecord& record, proto::Manifest& manifest) const {
   record.set_role(spec_.role());
   if (predecessor_) *record.mutable_predecessor() = *predecessor_;
-  CheckTrialSinks(record, plan_, manifest);
-  if (start_ == SuccessorStart::kInheritPositions) InheritPositions(predecessor_manifest_, plan_, manifest);
+  CheckTrialSinks(record, job_plan, manifest);
+  if (start_ == SuccessorStart::kInheritPositions) InheritPositions(predecessor_manifest_, job_plan, manifest);
 }
 
 // A job that returns to the store in which it was retired gets another id than it had there before.

@@ -35,7 +35,7 @@ class Handover {
   bool HasPredecessorAdvanced() const;
 
   // Completes the admitted job's `record` and `manifest`. Writes nothing.
-  void ApplyToJob(proto::JobRecord& record, proto::Manifest& manifest) const;
+  void ApplyToJob(const PhysicalPlan& job_plan, proto::JobRecord& record, proto::Manifest& manifest) const;
 
   // The last step before `record` enters the log of `store`. Does nothing for a trial, or a job that only resumes.
   void RetirePredecessor(ObjectStore& store, const proto::JobRecord& record) const;

@@ -179,8 +179,9 @@ void AttemptCoordinator::WriteManifest(std::shared_ptr<const proto::Manifest> ma
   const std::string key = log_.IssueManifestKey(GetRecord().job_id());
   scope_.RunBlocking(
       [store = context_.store, key, manifest = std::move(manifest)] {
-        WriteStoredMessage(*store, key, *manifest);
-        return manifest;
+        proto::Manifest written_manifest = *manifest;
+        WriteCheckpointRecord(*store, key, written_manifest);
+        return std::make_shared<const proto::Manifest>(std::move(written_manifest));
       },
       [this, key, released_id](std::shared_ptr<const proto::Manifest> manifest) {
         job_.manifest = std::move(manifest);
@@ -205,8 +206,8 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
                                                                           borrowed_key_hashes_.end());
   send_command_(command);
   scope_.RunBlocking(
-      [store = context_.store, record = GetRecord()] {
-        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key());
+      [store = context_.store, record = GetRecord(), manifest = job_.manifest] {
+        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key(), *manifest);
       },
       [] {}, [](const proto::Failure& failure) { spdlog::warn("deleting old manifests: {}", failure.message()); });
 

@@ -7,7 +7,6 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/marker_limits.h"
 #include "checkpoint/plan_identity.h"
-#include "checkpoint/state_migration.h"
 #include "checkpoint/state_reader.h"
 #include "checkpoint/store_layout.h"
 #include "cluster/jobs/assignment.h"
@@ -17,6 +16,7 @@
 #include "formats/compression.h"
 #include "job_change/due_results.h"
 #include "job_change/separate_scopes.h"
+#include "migration/state_migration.h"
 
 namespace lockstep {
 

@@ -81,6 +81,7 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
                               uint64_t released_checkpoint_id, const proto::JobRecord& record) {
   proto::Manifest manifest;
   *manifest.mutable_spec() = previous.spec();
+  *manifest.mutable_definition() = previous.definition();
   *manifest.mutable_identity() = previous.identity();
   *manifest.mutable_tables() = previous.tables();
   *manifest.mutable_statistics() = previous.statistics();

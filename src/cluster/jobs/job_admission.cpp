@@ -7,7 +7,6 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
-#include "checkpoint/hinted_tables.h"
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
@@ -20,6 +19,7 @@
 #include "job_change/due_results.h"
 #include "job_change/job_change.h"
 #include "job_change/ordered_results.h"
+#include "job_change/plan_continuation.h"
 #include "plan/refusals.h"
 #include "replay/input_checks.h"
 
@@ -82,8 +82,7 @@ proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
 // With `assumes_clean_stop`, it omits the refusals that a stop at the manifest's checkpoint would end.
 ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, proto::JobSpec spec,
                       const PhysicalPlan& submitted_plan, proto::Manifest& manifest, bool assumes_clean_stop = false) {
-  const std::optional<PhysicalPlan> renumbered_plan = ReserveHintedTables(submitted_plan, manifest, spec);
-  const PhysicalPlan& plan = renumbered_plan ? *renumbered_plan : submitted_plan;
+  const PhysicalPlan plan = DefineJob(submitted_plan, manifest, spec);
   const AuditReader read_audit = [&](const auto& consume) {
     ReadAuditTrail(store, record.job_id(), manifest, consume);
   };
@@ -198,8 +197,9 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manif
   }
   if (record.state() == proto::JobRecord::FINISHED) return {record};
 
-  handover.ApplyToJob(record, manifest);
-  WriteStoredMessage(store, manifest_key, manifest);
+  handover.ApplyToJob(ContinueStoredPlan(plan, manifest, spec.working_directory()), record, manifest);
+  manifest.clear_definition();  // That of a savepoint or a predecessor is in another store.
+  WriteCheckpointRecord(store, manifest_key, manifest);
   record.set_manifest_key(manifest_key);
   record.set_state(proto::JobRecord::RUNNING);
   record.set_attempt_id(0);

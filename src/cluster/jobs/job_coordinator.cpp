@@ -6,7 +6,6 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
-#include "checkpoint/identity_migration.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
@@ -15,6 +14,7 @@
 #include "cluster/jobs/partition_discovery.h"
 #include "formats/compression.h"
 #include "job_change/job_change.h"
+#include "migration/job_conversion.h"
 
 namespace lockstep {
 namespace {
@@ -39,7 +39,7 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
                        Duration start_time) {
   proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
   const std::string stored_bytes = manifest.SerializeAsString();
-  if (MigrateIdentity(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
+  if (ConvertManifest(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
   CheckPlanMatchesManifest(*job.plan, manifest);
   const auto open_monitors = [&] {
     job.outage_monitors = OpenOutageMonitors(*job.plan, manifest, environment.GetWallTimeMs(),
@@ -49,7 +49,7 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
   UpdatePartitions(job.plan, manifest, environment);
   open_monitors();
   const bool has_new_manifest = manifest.SerializeAsString() != stored_bytes;
-  if (has_new_manifest) WriteStoredMessage(store, new_key, manifest);
+  if (has_new_manifest) WriteCheckpointRecord(store, new_key, manifest);
   job.manifest = std::make_shared<const proto::Manifest>(std::move(manifest));
   return {std::move(job), has_new_manifest};
 }

@@ -249,6 +249,8 @@ ExpressionPtr BindFromNested(const FunctionCall& call, const DataType& type) {
   return call.Bind(type, convert, can_fail);
 }
 
+}  // namespace
+
 ExpressionPtr BindCast(const FunctionCall& call, const DataType& type) {
   const DataType& source = call.GetType(0);
   if (type.kind == TypeKind::kString) return BindToString(call);
@@ -261,8 +263,6 @@ ExpressionPtr BindCast(const FunctionCall& call, const DataType& type) {
   if (source.kind != TypeKind::kBoolean || !type.IsNumeric()) return nullptr;
   return MakeCast(call.Bind(TypeKind::kTinyInt, [](bool value) -> int64_t { return value; }), type);
 }
-
-}  // namespace
 
 ExpressionPtr MakeCast(ExpressionPtr argument, const DataType& type, const TimeZone& time_zone, bool is_try_cast) {
   if (argument->type == type) return argument;

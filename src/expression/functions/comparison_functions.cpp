@@ -340,7 +340,8 @@ ExpressionPtr ResolveExtremum(FunctionCall& call) {
         "beside a TIMESTAMP_LTZ, Flink's {} reads a TIMESTAMP as UTC instead of in time zone '{}'; cast it to {}",
         call.name, call.time_zone.name(), call.CastArgumentsToFlinkCommonType().ToString());
   }
-  const DataType type = call.CastArgumentsToFlinkCommonType();
+  // A stored call over strings may have the arguments that SelectStringOrder has converted.
+  const DataType type = call.stored_type.value_or(call.CastArgumentsToFlinkCommonType());
   if (call.size() == 1) return call.arguments[0];
   if (call.size() > 2) {
     const ExpressionPtr first = call.Resolve(call.name, {call.arguments.begin(), call.arguments.end() - 1});

@@ -32,10 +32,7 @@ double GetConstant(const Expression& term) {
 void RewritePointSearch(const std::vector<ExpressionPtr*>& terms) {
   for (ExpressionPtr* term : terms) {
     if (GetConstant(**term) != 0) continue;
-    const FunctionCall call{(*term)->function_name + std::string(kBitwiseSuffix), (*term)->arguments};
-    *term = call.Bind(TypeKind::kBoolean, [is_negated = (*term)->function_name == "<>"](double value, double /*zero*/) {
-      return (std::bit_cast<uint64_t>(value) == 0) != is_negated;
-    });
+    *term = BindZeroBitsTest({(*term)->function_name + std::string(kBitwiseSuffix), (*term)->arguments});
   }
 }
 
@@ -93,6 +90,12 @@ void MergeTerms(const FunctionCall& connective, const ValueTerms& value_terms) {
 }
 
 }  // namespace
+
+ExpressionPtr BindZeroBitsTest(const FunctionCall& call) {
+  return call.Bind(TypeKind::kBoolean, [is_negated = call.name.starts_with("<>")](double value, double /*zero*/) {
+    return (std::bit_cast<uint64_t>(value) == 0) != is_negated;
+  });
+}
 
 void MergeFloatingPointComparisons(FunctionCall& connective) {
   const bool is_disjunction = connective.name == "OR";

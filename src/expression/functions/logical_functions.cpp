@@ -1,12 +1,12 @@
 #include <algorithm>
 #include <set>
 
+#include "expression/check_kind.h"
 #include "expression/function_registry.h"
 #include "expression/functions/floating_point_predicates.h"
 #include "expression/literal_digits.h"
 
-// Three-valued logic, tests for NULL, and conditional functions.#include "expression/connective.h"
-
+// Three-valued logic, tests for NULL, and conditional functions.
 namespace lockstep {
 namespace {
 
@@ -198,12 +198,13 @@ ExpressionPtr ResolveNotNullConstraint(FunctionCall& call) {
   return call.BindKernel(std::make_shared<NotNullConstraintKernel>(call.GetType(0), call.GetConstantString(1, "name")));
 }
 
-// Returns the first of two values, and fails with the third argument as the message unless the second is the same.
+// Returns the first of two values, and fails the check that the third argument names unless the second is the same.
 ExpressionPtr ResolveAgreementCheck(FunctionCall& call) {
   call.RequireArguments({TypeFamily::kAny, TypeFamily::kAny, TypeFamily::kString});
   if (call.GetType(0) != call.GetType(1)) call.RefuseArgumentTypes();
-  const auto require_same = [type = call.GetType(0), message = call.GetConstantString(2, "message")](
-                                const Value& first, const Value& second, const Value& /*message*/) {
+  const auto require_same = [type = call.GetType(0),
+                             message = GetCheckDefinition(call.GetConstantString(2, "check")).message](
+                                const Value& first, const Value& second, const Value& /*check*/) {
     if (CompareKeys(first, second) == 0) return first;
     const auto format_value = [&](const Value& value) { return ToString(*MakeLiteral(value, type)); };
     throw JobError("cannot decide between {} and {}: {}", format_value(first), format_value(second), message);

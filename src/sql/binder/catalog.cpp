@@ -5,26 +5,11 @@
 #include <algorithm>
 
 #include "common/nearest_name.h"
+#include "plan/fingerprint.h"
 #include "sql/binder/query_binder.h"
 #include "sql/plan_limits.h"
 
 namespace lockstep {
-namespace {
-
-TablePtr CreateUnusedTable(const std::string& name, int table_index, const TimeZone& time_zone) {
-  return std::make_shared<TableDefinition>(
-      TableDefinition{.name = name, .table_index = table_index, .time_zone = time_zone});
-}
-
-}  // namespace
-
-Catalog::Catalog(TimeZone time_zone, std::map<std::string, int> reserved_indexes)
-    : time_zone_(std::move(time_zone)), reserved_indexes_(std::move(reserved_indexes)) {
-  for (const auto& [name, index] : reserved_indexes_) {
-    definitions_.resize(std::max<size_t>(definitions_.size(), index + 1));
-    definitions_[index] = CreateUnusedTable(name, index, time_zone_);
-  }
-}
 
 bool Catalog::CreateTable(CreateTableStatement statement) {
   const SyntaxName name = statement.name;
@@ -34,16 +19,30 @@ bool Catalog::CreateTable(CreateTableStatement statement) {
     const BoundTable& base = GetTable({statement.like->table});
     statement = ApplyLikeClause(std::move(statement), base.statement);
   }
-  const BoundTable& table = AddTable(std::move(statement));
-  AddEntry(name.text, mode, {table.relation, &table});
+  const BoundTable& table = AddTable(std::move(statement), name.text);
+  AddEntry(name.text, mode,
+           {.relation = table.relation, .table = &table, .source_digest = table.definition->source_digest});
   return true;
 }
 
-bool Catalog::CreateView(const NamedQuery& view, CreateMode mode) {
-  RelationPtr relation = QueryBinder(*this).BindNamedQuery(view);
-  if (!IsNameFree(view.name, mode)) return false;
-  AddEntry(view.name.text, mode, {.relation = std::move(relation), .view = view, .name_version = name_version_});
+bool Catalog::CreateView(const CreateViewStatement& statement) {
+  Entry entry{.view = statement.view, .token_digest = statement.token_digest};
+  BindView(entry);
+  if (!IsNameFree(statement.view.name, statement.mode)) return false;
+  AddEntry(statement.view.name.text, statement.mode, std::move(entry));
   return true;
+}
+
+std::string Catalog::HashResolvedSource(const std::string& token_digest, const std::function<void()>& bind) {
+  std::string outer_digests = std::exchange(resolved_digests_, {});
+  bind();
+  return FingerprintBuilder(token_digest).Add(std::exchange(resolved_digests_, std::move(outer_digests))).Finish();
+}
+
+void Catalog::BindView(Entry& entry) {
+  entry.source_digest =
+      HashResolvedSource(entry.token_digest, [&] { entry.relation = QueryBinder(*this).BindNamedQuery(entry.view); });
+  entry.name_version = name_version_;
 }
 
 void Catalog::AddEntry(const std::string& name, CreateMode mode, Entry entry) {
@@ -58,21 +57,20 @@ void Catalog::RebindView(Entry& entry, SqlLocation location) {
     throw PlanError(location, "the view '{}' reads itself, or lies below over {} views since a name was redefined",
                     name, kMaxNestingDepth);
   }
-  RelationPtr relation = QueryBinder(*this).BindNamedQuery(entry.view);
+  const RelationPtr earlier_relation = entry.relation;
+  BindView(entry);
   --rebinding_depth_;
   const auto is_same_column = [](const RelationColumn& left, const RelationColumn& right) {
     return left.name == right.name && left.type == right.type &&
            left.constraints.is_not_null == right.constraints.is_not_null &&
            left.constraints.length == right.constraints.length;
   };
-  if (!std::ranges::equal(relation->columns, entry.relation->columns, is_same_column)) {
+  if (!std::ranges::equal(earlier_relation->columns, entry.relation->columns, is_same_column)) {
     throw PlanError(location,
                     "the view '{}' reads a table or view that was redefined, which changes its columns; drop it and "
                     "create it again",
                     name);
   }
-  entry.relation = std::move(relation);
-  entry.name_version = name_version_;
 }
 
 void Catalog::Drop(const DropStatement& statement) {
@@ -87,6 +85,7 @@ void Catalog::Drop(const DropStatement& statement) {
 const BoundTable& Catalog::GetTable(const NamedTable& table) {
   const BoundTable* base = ResolveEntry(table.name).table;
   if (base == nullptr) throw PlanError(table.name.location, "expected a table, but '{}' is a view", table.name.text);
+  resolved_digests_ += base->definition->source_digest;
   if (table.hinted_options.empty()) return *base;
 
   CreateTableStatement statement = base->statement;
@@ -95,15 +94,18 @@ const BoundTable& Catalog::GetTable(const NamedTable& table) {
     statement.options[key] = option;
     hint += fmt::format("{:?}={:?},", key, option.value);
   }
-  statement.name.text += fmt::format("_{:016x}", XXH3_64bits(hint.data(), hint.size()));
+  const std::string hint_suffix = fmt::format("_{:016x}", XXH3_64bits(hint.data(), hint.size()));
+  statement.name.text += hint_suffix;
   const auto existing = tables_by_unique_name_.find(statement.name.text);
-  return existing != tables_by_unique_name_.end() ? *existing->second : AddTable(std::move(statement));
+  if (existing != tables_by_unique_name_.end()) return *existing->second;
+  return AddTable(std::move(statement), base->definition->declared_name, hint_suffix);
 }
 
 RelationPtr Catalog::GetRelation(const NamedTable& table) {
   if (!table.hinted_options.empty()) return GetTable(table).relation;
   Entry& entry = ResolveEntry(table.name);
   if (entry.table == nullptr && entry.name_version != name_version_) RebindView(entry, table.name.location);
+  resolved_digests_ += entry.source_digest;
   return entry.relation;
 }
 
@@ -116,10 +118,9 @@ void Catalog::ChargeSize(int64_t size, SqlLocation location) {
 }
 
 std::vector<TablePtr> Catalog::CollectDefinitions() const {
-  std::vector<TablePtr> definitions = definitions_;
-  for (int index = 0; index < std::ssize(definitions); ++index) {
-    if (!definitions[index]) definitions[index] = CreateUnusedTable("", index, time_zone_);
-  }
+  std::vector<TablePtr> definitions;
+  definitions.reserve(tables_.size());
+  for (const auto& table : tables_) definitions.push_back(table->definition);
   return definitions;
 }
 
@@ -140,18 +141,21 @@ bool Catalog::IsNameFree(const SyntaxName& name, CreateMode mode) const {
   throw PlanError(name.location, "a table or view named '{}' already exists", name.text);
 }
 
-// Signatures identify a table by its name, so a table that reuses a dropped or hidden one's name gets a suffix.
-const BoundTable& Catalog::AddTable(CreateTableStatement statement) {
-  while (min_free_index_ < std::ssize(definitions_) && definitions_[min_free_index_]) ++min_free_index_;
-  const bool is_redeclared = tables_by_unique_name_.contains(statement.name.text);
-  while (tables_by_unique_name_.contains(statement.name.text))
-    statement.name.text += fmt::format("_{}", min_free_index_);
-  const auto reserved = reserved_indexes_.find(statement.name.text);
-  const int table_index = reserved != reserved_indexes_.end() ? reserved->second : min_free_index_;
-  const BoundTable& table = *tables_.emplace_back(
-      std::make_unique<BoundTable>(BindTable(std::move(statement), table_index, is_redeclared, time_zone_)));
+// Fingerprints identify a table by its name, so a table that reuses a dropped or hidden one's name gets a suffix.
+const BoundTable& Catalog::AddTable(CreateTableStatement statement, std::string declared_name,
+                                    std::string hint_suffix) {
+  const auto table_index = static_cast<int>(tables_.size());
+  while (tables_by_unique_name_.contains(statement.name.text)) statement.name.text += fmt::format("_{}", table_index);
+  TableDefinition definition{.name = statement.name.text,
+                             .table_index = table_index,
+                             .location = statement.name.location,
+                             .time_zone = time_zone_,
+                             .declaration_index = table_index,
+                             .declared_name = std::move(declared_name),
+                             .hint_suffix = std::move(hint_suffix)};
+  const BoundTable& table =
+      *tables_.emplace_back(std::make_unique<BoundTable>(BindTable(std::move(statement), std::move(definition))));
   tables_by_unique_name_[table.definition->name] = &table;
-  (table_index < std::ssize(definitions_) ? definitions_[table_index] : definitions_.emplace_back()) = table.definition;
   ChargeSize(table.relation->size + std::ssize(table.statement.options), table.definition->location);
   return table;
 }

@@ -1,8 +1,6 @@
 #include "sql/binder/length_cast.h"
 
-#include "expression/function_call.h"
-#include "expression/map_order.h"
-#include "expression/row_evaluator.h"
+#include "expression/field_lengths.h"
 #include "sql/relation/expression_rewrite.h"
 #include "sql/relation/number_text_casts.h"
 
@@ -25,7 +23,7 @@ ExpressionPtr FitLengths(const ExpressionPtr& value, const TypeConstraints& sour
   const DataType& type = value->type;
   if (IsLiteral(*value) && value->literal.IsNull()) return value;
   if (!type.IsNested()) return FitStringLength(value, source, target.length);
-  std::vector<RowEvaluator> field_casts;
+  std::vector<ExpressionPtr> field_casts;
   std::string description;  // Makes the lengths part of the fingerprint.
   bool changes_field = false;
   for (size_t index = 0; index < type.fields.size(); ++index) {
@@ -39,18 +37,12 @@ ExpressionPtr FitLengths(const ExpressionPtr& value, const TypeConstraints& sour
                                       : fmt::format("{}({})", target.fields[index].length.is_fixed ? "CHAR" : "VARCHAR",
                                                     target.fields[index].length.max_length)) +
                    ";";
-    field_casts.push_back(CompileRowEvaluator(cast));
+    field_casts.push_back(cast);
   }
   if (!changes_field) return value;
-  const bool has_string_keys = type.kind == TypeKind::kMap && type.fields[0].type.kind == TypeKind::kString;
-  const auto fit_fields = [field_casts, has_string_keys](Row elements, const Value& /*description*/) {
-    for (size_t index = 0; index < elements.size(); ++index) {
-      elements[index] = field_casts[index % field_casts.size()]({std::move(elements[index])});
-    }
-    if (has_string_keys) ApplyHashMapOrder(elements);
-    return elements;
-  };
-  return FunctionCall{"$FIT_LENGTHS", {value, MakeStringLiteral("<" + description + ">")}}.Bind(type, fit_fields);
+  return BindFieldLengths({.name = "$FIT_LENGTHS",
+                           .arguments = {value, MakeStringLiteral("<" + description + ">")},
+                           .field_expressions = std::move(field_casts)});
 }
 
 bool IsSameRepresentation(const DataType& source_type, const TypeConstraints& source, const DataType& target_type,

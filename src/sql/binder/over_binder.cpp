@@ -140,9 +140,7 @@ ExpressionPtr OverBinder::BindLag(const SyntaxExpression& call) {
   const ExpressionPtr has_row = MakeCall(">", {AddTerm({}, kCount, nullptr), MakeBigIntLiteral(offset)});
   lag = MakeCall("CASE", {has_row, lag, fallback});
   if (!is_not_null || value->is_not_null) return AttachConstraints(lag, constraints);
-  lag = MakeAgreementCheck({lag, MakeCall("COALESCE", {lag, fallback})},
-                           "with a NOT NULL default, Flink's LAG returns a placeholder such as -1 for a NULL value; "
-                           "write COALESCE(LAG(value, offset) OVER ..., default)");
+  lag = MakeAgreementCheck({lag, MakeCall("COALESCE", {lag, fallback})}, CheckKind::kLagPlaceholder);
   return AttachConstraints(lag, constraints);
 }
 

@@ -1,10 +1,10 @@
 #include "sql/binder/table_binder.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <set>
 
 #include "plan/connector_traits.h"
+#include "plan/fingerprint.h"
 #include "plan/partition_keys.h"
 #include "plan/tombstone_column.h"
 #include "sql/binder/expression_binder.h"
@@ -16,31 +16,20 @@ namespace {
 
 using Strategy = LikeClause::Strategy;
 
-std::string ExpandEnvironmentVariables(const std::string& key, const TableOption& option) {
-  constexpr std::string_view kPrefix = "${env:";
-  std::string result;
-  std::string_view rest = option.value;
-  for (size_t begin = rest.find(kPrefix); begin != std::string_view::npos; begin = rest.find(kPrefix)) {
-    result += rest.substr(0, begin);
-    rest.remove_prefix(begin + kPrefix.size());
-    const size_t end = rest.find('}');
-    if (end == std::string_view::npos)
-      throw PlanError(option.location, "option '{}' has ${{env: without a closing }}", key);
-    const std::string name(rest.substr(0, end));
-    const char* value = std::getenv(name.c_str());
-    if (value == nullptr)
-      throw PlanError(option.location, "option '{}' needs the environment variable '{}', which is not set", key, name);
-    result += value;
-    rest.remove_prefix(end + 1);
-  }
-  return result.append(rest);
-}
-
 bool HasFormat(const CreateTableStatement& statement, std::string_view name_prefix) {
   return std::ranges::any_of(statement.options, [&](const auto& option) {
     return option.first.ends_with("format") &&
-           ExpandEnvironmentVariables(option.first, option.second).starts_with(name_prefix);
+           ExpandEnvironmentVariables(option.first, option.second).value.starts_with(name_prefix);
   });
+}
+
+// It covers the options that shape a plan. The others can only refuse one.
+std::string ComputeSourceDigest(const CreateTableStatement& statement, const TableDefinition& table) {
+  FingerprintBuilder digest(statement.token_digest);
+  for (const auto& [key, option] : table.options) {
+    if (key == "connector" || key.ends_with("format")) digest.Add(key, option.value);
+  }
+  return digest.Add(table.time_zone.name()).Finish();
 }
 
 void RemoveTimePrecision(DataType& type) {
@@ -183,6 +172,7 @@ CreateTableStatement ApplyLikeClause(CreateTableStatement statement, const Creat
     const Strategy strategy = strategies.at(feature);
     return strategy != Strategy::kExcluding && !CheckOverwrite(is_own, strategy, description, location);
   };
+  statement.token_digest = FingerprintBuilder(statement.token_digest).Add(base.token_digest).Finish();
   statement.columns = MergeColumns(statement, base);
   if (base.watermark && inherits("WATERMARKS", statement.watermark.has_value(), "the watermark")) {
     statement.watermark = base.watermark;
@@ -206,21 +196,19 @@ bool StoresNullability(const CreateTableStatement& statement) {
   return !statement.query || HasFormat(statement, "avro");
 }
 
-BoundTable BindTable(CreateTableStatement statement, int table_index, bool is_redeclared, const TimeZone& time_zone) {
+BoundTable BindTable(CreateTableStatement statement, TableDefinition definition) {
   ValidateColumns(statement);
   // To Flink every TIME(p) is TIME(0). Only the CSV decoder depends on the precision.
   if (HasFormat(statement, "csv")) {
     for (ColumnSyntax& column : statement.columns) RemoveTimePrecision(column.type.type);
   }
   const SqlLocation location = statement.name.location;
-  const auto table = std::make_shared<TableDefinition>(TableDefinition{.name = statement.name.text,
-                                                                       .table_index = table_index,
-                                                                       .location = location,
-                                                                       .time_zone = time_zone,
-                                                                       .is_redeclared = is_redeclared});
+  const auto table = std::make_shared<TableDefinition>(std::move(definition));
+  const TimeZone& time_zone = table->time_zone;
   for (const auto& [key, option] : statement.options) {
-    table->options[key] = {ExpandEnvironmentVariables(key, option), option.location};
+    table->options[key] = ExpandEnvironmentVariables(key, option);
   }
+  table->source_digest = ComputeSourceDigest(statement, *table);
   DeriveUpsertKeyFields(statement, *table);
   ScanRelation scan_operation = DeclareStoredColumns(statement, *table);
   scan_operation.table = table;

@@ -19,7 +19,8 @@ CreateTableStatement ApplyLikeClause(CreateTableStatement statement, const Creat
 // format that encodes it, because it is part of the identity of a sink.
 bool StoresNullability(const CreateTableStatement& statement);
 
-// Also replaces each ${env:NAME} in an option value with that environment variable.
-BoundTable BindTable(CreateTableStatement statement, int table_index, bool is_redeclared, const TimeZone& time_zone);
+// Completes `definition`, which has the table's names, indexes and time zone. Also replaces each ${env:NAME} in an
+// option value with that environment variable.
+BoundTable BindTable(CreateTableStatement statement, TableDefinition definition);
 
 }  // namespace lockstep

@@ -104,6 +104,7 @@ OptionMap ParseOptions(TokenCursor& cursor) {
 
 CreateTableStatement ParseCreateTable(TokenCursor& cursor, SyntaxName name, CreateMode mode) {
   CreateTableStatement table{.name = std::move(name), .mode = mode};
+  const size_t first_column_index = cursor.token_index();
   if (cursor.Accept("(")) {
     do {
       ParseTableElement(cursor, table);
@@ -120,12 +121,15 @@ CreateTableStatement ParseCreateTable(TokenCursor& cursor, SyntaxName name, Crea
     } while (cursor.Accept(","));
     cursor.Expect(")");
   }
+  table.token_digest = cursor.HashTokens(first_column_index);
   if (cursor.Accept("WITH")) table.options.merge(ParseOptions(cursor));
+  const size_t options_end_index = cursor.token_index();
   if (cursor.Accept("LIKE")) {
     table.like = ParseLikeClause(cursor);
   } else if (table.columns.empty() && cursor.Accept("AS")) {
     table.query = ParseQuery(cursor);
   }
+  table.token_digest += cursor.HashTokens(options_end_index);
   return table;
 }
 

@@ -30,9 +30,11 @@ InsertStatement ParseInsert(TokenCursor& cursor) {
   cursor.RefuseAt("INSERT OVERWRITE", "committed output never changes; use INSERT INTO");
   cursor.Expect("INSERT INTO");
   insert.sink = {ParseTableName(cursor), ParseHints(cursor)};
+  const size_t first_token_index = cursor.token_index();
   cursor.RefuseAt("PARTITION", "tables have no partition columns");
   if (cursor.IsAt("(") && cursor.IsAtName(1)) insert.column_names = cursor.ParseParenthesizedList(ParseColumnName);
   insert.query = ParseQuery(cursor);
+  insert.token_digest = cursor.HashTokens(first_token_index);
   return insert;
 }
 
@@ -47,12 +49,13 @@ Statement ParseCreate(TokenCursor& cursor) {
   mode.ignores_existing = cursor.Accept("IF NOT EXISTS");
   SyntaxName name = ParseTableName(cursor);
   if (!is_view) return ParseCreateTable(cursor, std::move(name), mode);
+  const size_t first_token_index = cursor.token_index();
   NamedQuery view{.name = std::move(name)};
   if (cursor.IsAt("(")) view.column_names = cursor.ParseParenthesizedList(ParseColumnName);
   if (cursor.Accept("COMMENT")) cursor.ExpectString("a comment");
   cursor.Expect("AS");
   view.query = ParseQuery(cursor);
-  return CreateViewStatement{std::move(view), mode};
+  return CreateViewStatement{std::move(view), mode, cursor.HashTokens(first_token_index)};
 }
 
 DropStatement ParseDrop(TokenCursor& cursor) {

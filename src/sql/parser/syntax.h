@@ -202,12 +202,14 @@ struct CreateTableStatement {
   std::vector<SyntaxName> primary_key;
   OptionMap options;
   std::optional<LikeClause> like;
-  SyntaxQueryPtr query;  // CREATE TABLE ... AS, or nullptr.
+  SyntaxQueryPtr query;      // CREATE TABLE ... AS, or nullptr.
+  std::string token_digest;  // Without the name and the options.
 };
 
 struct CreateViewStatement {
   NamedQuery view;
   CreateMode mode;
+  std::string token_digest;
 };
 
 struct DropStatement {
@@ -221,6 +223,7 @@ struct InsertStatement {
   NamedTable sink;
   std::vector<SyntaxName> column_names;
   SyntaxQueryPtr query;
+  std::string token_digest;  // Without the sink.
 };
 
 struct SetStatement {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/fingerprint.h"
 #include "sql/plan_limits.h"
 #include "sql/secrets.h"
 
@@ -76,6 +77,19 @@ TokenCursor::NestingGuard::NestingGuard(TokenCursor& cursor) : cursor_(cursor) {
 }
 
 const Token& TokenCursor::Peek(size_t offset) const { return tokens_[std::min(index_ + offset, tokens_.size() - 1)]; }
+
+std::string TokenCursor::HashTokens(size_t first_index) const {
+  FingerprintBuilder digest("tokens");
+  for (size_t index = first_index; index < index_; ++index) {
+    const Token& token = tokens_[index];
+    if (token.kind == TokenKind::kWord && token.text == "COMMENT" && tokens_[index + 1].kind == TokenKind::kString) {
+      ++index;
+    } else {
+      digest.Add(token.source);
+    }
+  }
+  return digest.Finish();
+}
 
 const Token& TokenCursor::TakeToken() {
   const Token& token = Peek();

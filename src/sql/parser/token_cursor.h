@@ -37,6 +37,10 @@ class TokenCursor {
   const Token& Peek(size_t offset = 0) const;
   const Token& TakeToken();
   SqlLocation location() const { return Peek().location; }
+  size_t token_index() const { return index_; }
+
+  // Returns a digest of the tokens that were taken from `first_index` on. Spaces and comments do not affect it.
+  std::string HashTokens(size_t first_index) const;
 
   bool IsAt(std::string_view pattern, size_t offset = 0) const { return CountMatchedTokens(pattern, offset) > 0; }
   bool Accept(std::string_view pattern);

@@ -203,10 +203,7 @@ ExpressionPtr RequireSameValue(Expressions candidates) {
   };
   if ((call.function_name != "CAST" && call.function_name != "POWER") ||
       !std::ranges::all_of(candidates, has_same_call)) {
-    return MakeAgreementCheck(
-        candidates,
-        "Flink's value of a SUM, AVG or variance in this query depends on its cost estimates; cast an integer argument "
-        "to BIGINT, a FLOAT to DOUBLE and a DECIMAL to at most 18 digits, and replace -0.0 by 0.0");
+    return MakeAgreementCheck(candidates, CheckKind::kAggregateForm);
   }
   for (ExpressionPtr& candidate : candidates) candidate = ExpressionPtr(candidate->arguments[0]);
   call.arguments[0] = RequireSameValue(std::move(candidates));

@@ -18,20 +18,6 @@
 namespace lockstep {
 namespace {
 
-// Both are literals in plans, whose hashes checkpoints store.
-constexpr std::string_view kUncertainZeroMessage =
-    "Flink's optimizer may replace this -0.0, which a filter makes constant, by 0.0; select the constant 0 instead";
-constexpr std::string_view kVersion1UncertainZeroMessage =
-    "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; select the constant 0 instead";
-
-ExpressionPtr UseVersion1Message(const ExpressionPtr& expression) {
-  auto copy = std::make_shared<Expression>(*expression);
-  std::ranges::transform(copy->arguments, copy->arguments.begin(), UseVersion1Message);
-  if (auto* text = std::get_if<std::string>(&copy->literal.data); text != nullptr && *text == kUncertainZeroMessage)
-    *text = kVersion1UncertainZeroMessage;
-  return copy;
-}
-
 struct Constant {
   Value value;
   bool is_certain = true;  // False if the order of Flink's rules decides whether it knows the value.
@@ -478,14 +464,7 @@ ReducedRelation ReduceJsonCasesBeforePushdown(const RelationPtr& relation, Consu
 ExpressionPtr ReplaceByZero(const ExpressionPtr& expression, bool is_certain) {
   // Unlike a literal, it keeps the nullability of `expression`.
   const ExpressionPtr zero = MakeCall("ABS", {expression});
-  return is_certain ? zero : MakeAgreementCheck({expression, zero}, kUncertainZeroMessage);
-}
-
-RelationPtr ApplyVersion1Constants(const RelationPtr& relation) {
-  auto copy = std::make_shared<Relation>(*relation);
-  std::ranges::transform(copy->inputs, copy->inputs.begin(), ApplyVersion1Constants);
-  for (ExpressionPtr* expression : CollectExpressions(copy->operation)) *expression = UseVersion1Message(*expression);
-  return copy;
+  return is_certain ? zero : MakeAgreementCheck({expression, zero}, CheckKind::kUncertainZero);
 }
 
 void MarkFilteredLookups(Expressions& conjuncts, const FilterRelation& input_filter) {

@@ -12,10 +12,6 @@ namespace {
 
 using ColumnReplacements = std::map<int, ExpressionPtr>;
 
-constexpr const char* kWrappedSumMessage =
-    "the sum in the AVG of a grouping key exceeds 64 bits, and Flink's optimizer may "
-    "replace that call by the key; write CASE WHEN AVG(key) IS NOT NULL THEN key END";
-
 // With `feeds_state`, each replacement has the value of its column or fails.
 ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
   ColumnReplacements replacements;
@@ -31,7 +27,7 @@ ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
     const ExpressionPtr& key = columns[key_column - keys.begin()];
     replacements[column] = call.key_replacement == KeyReplacement::kPresent && !feeds_state
                                ? key
-                               : MakeAgreementCheck({average, key}, kWrappedSumMessage);
+                               : MakeAgreementCheck({average, key}, CheckKind::kWrappedKeyAverage);
   }
   return replacements;
 }
@@ -68,7 +64,7 @@ ExpressionPtr ReplaceAverages(const ExpressionPtr& expression, const ColumnRepla
   // A test for NULL can have the same result for the average and the key although they differ.
   return MakeAgreementCheck({ReplaceAverages(expression, SelectAlternative(replacements, 0)),
                              ReplaceAverages(expression, SelectAlternative(replacements, 1))},
-                            kWrappedSumMessage);
+                            CheckKind::kWrappedKeyAverage);
 }
 
 void ReplaceAverages(CalcNode& calc, const ColumnReplacements& replacements, bool feeds_state) {

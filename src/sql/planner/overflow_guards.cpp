@@ -140,9 +140,7 @@ class OverflowGuard {
   ExpressionPtr RemoveNullTest(const ExpressionPtr& test) const {
     ExpressionPtr result = MakeLiteral({test->function_name == "IS NOT NULL"}, test->type);
     if (may_change_values_) return result;
-    return MakeAgreementCheck({test, result},
-                              "Flink removes a test for NULL of the sample variance of a NOT NULL argument, although "
-                              "it is NULL for a group of one row; remove the test, or write COUNT(*) > 1");
+    return MakeAgreementCheck({test, result}, CheckKind::kVarianceNullTest);
   }
 
   // Whether Flink's result is NULL if the argument at `index` is, at least for some rows.

@@ -127,10 +127,6 @@ void PruneUnusedColumns(QueryState& state) {
   state.relation = PruneColumns(state.relation, columns, kPhase);
 }
 
-void ReduceQueryConstants(QueryState& state) {
-  state.relation = (state.options.uses_version1_constants ? ApplyVersion1Constants : ReduceConstants)(state.relation);
-}
-
 void ReduceQueryAggregates(QueryState& state) {
   state.relation = ReduceAggregates(state.relation, /*has_sink_cast=*/!state.input.cast_columns.empty());
 }
@@ -154,10 +150,6 @@ void ValidateQuerySettings(QueryState& state) {
   ValidateStateRetention(state.settings, *state.query.unfiltered_root);
 }
 
-void RecordVersion1Signature(QueryState& state) {
-  state.query.version1_signature = FormatVersion1Signature(*state.query.unfiltered_root, 0);
-}
-
 void KeepSinkSurrogates(QueryState& state) {
   for (LogicalNodePtr* root : {&state.query.root, &state.query.unfiltered_root})
     *root = KeepCopiedSurrogates(*root, *state.query.sink);
@@ -175,7 +167,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"FindAvroMapOrderUses", AddRefusals<FindAvroMapOrderUses>},
     {"ReduceFilteredJsonCases", RewriteRelation<ReduceFilteredJsonCases>},
     {"PushFilters", RewriteRelation<PushFilters>},
-    {"ReduceConstants", ReduceQueryConstants},
+    {"ReduceConstants", RewriteRelation<ReduceConstants>},
     {"ChargeJobSize", [](QueryState& state) { state.charge_size(state.relation->size); }},
     {"PruneColumnsBeforeReduction", PruneUnusedColumns<PruningPhase::kBeforeReduction>},
     {"ReduceAggregates", ReduceQueryAggregates},
@@ -194,7 +186,6 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"RefuseUpdatingScans", [](QueryState& state) { RefuseUpdatingScans(*state.query.root, state.location); }},
     {"ValidateClockChanges", ValidateRoot<ValidateClockChanges>},
     {"ValidateSettings", ValidateQuerySettings},
-    {"RecordVersion1Signature", RecordVersion1Signature},
     {"KeepCastSurrogates", RewriteRoot<KeepCastSurrogates>},
     {"KeepCopiedSurrogates", KeepSinkSurrogates},
     {"KeepComparedSurrogates", RewriteRoot<KeepComparedSurrogates>},
@@ -224,6 +215,7 @@ Query PlanQuery(const BoundQuery& bound) {
   QueryState state{bound, bound.input.relation, {}, {.sink = bound.sink.definition, .location = bound.location}};
   if (bound.options.verifies_passes) VerifyQueryState(state, "binding");
   for (const Pass& pass : kPasses) {
+    if (bound.options.skipped_passes.contains(pass.name)) continue;
     AttachLocation(bound.location, [&] { pass.run(state); });
     if (bound.options.verifies_passes) VerifyQueryState(state, pass.name);
   }

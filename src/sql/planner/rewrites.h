@@ -22,10 +22,6 @@ RelationPtr ReduceConstants(const RelationPtr& relation);
 // Sets UndeclaredNull::is_reduced in `conjuncts`, which Flink reduces before it merges them with `input_filter`.
 void MarkFilteredLookups(Expressions& conjuncts, const FilterRelation& input_filter);
 
-// Takes the place of ReduceConstants in the plan of release 0.1.0, which lacked it and had another message in
-// ReplaceByZero. Such a plan must not run.
-RelationPtr ApplyVersion1Constants(const RelationPtr& relation);
-
 // Returns 0.0 for an `expression` that is 0.0 or -0.0. Unless `is_certain`, -0.0 fails the job instead.
 ExpressionPtr ReplaceByZero(const ExpressionPtr& expression, bool is_certain);
 
@@ -99,8 +95,5 @@ LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinit
 // Applies AggregateCall::key_replacement to the result of GuardResultOverflows. If the replacement is unknown or would
 // change the name of a state, the job fails at an average that differs from its key.
 LogicalNodePtr ReplaceKeyAverages(const LogicalNodePtr& root);
-
-// Gives equal Calcs the union of their CalcNode::checks, since a shared operator executes the inputs of only one use.
-void ShareChecks(std::vector<Query>& queries);
 
 }  // namespace lockstep

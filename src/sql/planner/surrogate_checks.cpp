@@ -152,9 +152,7 @@ class Substitution {
   }
 
   static ExpressionPtr RequireSame(const ExpressionPtr& first, const ExpressionPtr& second) {
-    return MakeAgreementCheck({first, second},
-                              "a result depends on half of a surrogate pair, which Lockstep would take for '?'; with "
-                              "CONCAT(text, '') for the string, Flink does too");
+    return MakeAgreementCheck({first, second}, CheckKind::kComparedSurrogate);
   }
 
  private:

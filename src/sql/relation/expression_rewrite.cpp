@@ -92,11 +92,11 @@ ExpressionPtr FindMaterializedColumn(const Expression& expression) {
   return is_identity ? arguments[0] : nullptr;
 }
 
-ExpressionPtr MakeAgreementCheck(const Expressions& candidates, std::string_view message) {
+ExpressionPtr MakeAgreementCheck(const Expressions& candidates, CheckKind kind) {
   ExpressionPtr result = candidates.at(0);
-  const ExpressionPtr text = MakeLiteral({std::string(message)}, {TypeKind::kString});
+  const ExpressionPtr name = MakeLiteral({std::string(GetCheckDefinition(kind).name)}, {TypeKind::kString});
   for (const ExpressionPtr& candidate : std::span(candidates).subspan(1)) {
-    result = MakeCall("$REQUIRE_SAME", {result, candidate, text});
+    result = MakeCall("$REQUIRE_SAME", {result, candidate, name});
   }
   return result;
 }

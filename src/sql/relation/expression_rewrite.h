@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "expression/check_kind.h"
 #include "expression/expression.h"
 #include "plan/logical_plan.h"
 
@@ -47,8 +48,8 @@ ExpressionPtr MaterializeEventTime(const ExpressionPtr& column);
 ExpressionPtr FindMaterializedColumn(const Expression& expression);
 
 // Returns the common value of `candidates`, which are the results under the plans that Flink may choose. The job fails
-// with `message` at the first row for which they differ in a bit.
-ExpressionPtr MakeAgreementCheck(const Expressions& candidates, std::string_view message);
+// at the first row for which they differ in a bit.
+ExpressionPtr MakeAgreementCheck(const Expressions& candidates, CheckKind kind);
 
 // Returns the declared constraints of the field or the element that `selector` reads from `container`.
 TypeConstraints FindElementConstraints(const Expression& container, const Expression& selector);

@@ -80,7 +80,6 @@ def test_signal_stops_after_a_checkpoint(node_count, signal_number, tmp_path):
         ("SUM(fraud_score)", "MAX(fraud_score)", "query 1, which writes 'scores', has changed"),
         ("'1' HOUR", "'2' HOUR", "query 2, which writes 'users', has changed"),
         ("output/users", "output/other", "path or topic of table 'users' has changed"),
-        ("CREATE TABLE bid", "CREATE TABLE unused (x INT) WITH ('connector'='print'); CREATE TABLE bid", "has moved"),
     ],
 )
 def test_changed_job_is_refused(old_text, new_text, reason, stopped_job_directory):

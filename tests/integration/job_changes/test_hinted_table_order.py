@@ -22,16 +22,14 @@ def test_a_backfill_orders_a_hinted_table_as_the_live_job_did(edit, kafka, drive
     sql = source_sql + HINTED_VIEW + query_sql + others_sql + prices_sql
     if edit == "new hint":
         run_until_window(tmp_path, source_sql + query_sql, "totals", 10)
-        refused_sql, sql = sql, source_sql + query_sql + others_sql + HINTED_VIEW + prices_sql
     elif edit == "table before a hint":
         tables_sql, hinted_sql = source_sql + declare_sink("totals"), HINTED_VIEW + format_insert("totals", "hinted")
         run_until_window(tmp_path, tables_sql + hinted_sql, "totals", 10)
         refused_sql = tables_sql + others_sql + hinted_sql + prices_sql
         sql = tables_sql + hinted_sql + others_sql + prices_sql
-    if edit != "none":
         (tmp_path / "job.sql").write_text(refused_sql)
         refusal = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--dry-run", expected_status=2).stderr
-        assert ("Declare `others` before" if edit == "new hint" else "before `others`; an OPTIONS hint") in refusal
+        assert "before `others`; an OPTIONS hint" in refusal
         run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=2)
     for price, topic in enumerate(topics, 1):
         topic.produce_seconds(range(25, 55), price=price)

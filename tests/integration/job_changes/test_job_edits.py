@@ -172,6 +172,8 @@ def test_a_query_cannot_be_added_if_the_watermark_does_not_bound_the_event_time(
 def test_a_changed_query_cannot_repeat_history_in_its_sink(variant, job):
     if variant == "first_stateful_query":
         job.replace_sql(format_total_query(), COPY_QUERY)
+    if variant == "hint":  # This query keeps the table, so the hint declares another.
+        job.add_query(format_total_query("MAX(id)"))
     job.run_first_minutes()
     if variant == "first_stateful_query":
         ranked_bids = "(SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS row_num FROM bid)"
@@ -179,7 +181,7 @@ def test_a_changed_query_cannot_repeat_history_in_its_sink(variant, job):
     else:
         hinted_view = "VIEW other AS SELECT * FROM bid /*+ OPTIONS('scan.fetch-interval' = '50 ms') */"
         declaration = hinted_view if variant == "hint" else "TABLE other LIKE bid"
-        job.replace_sql("INSERT", f"CREATE {declaration}; INSERT")
+        job.replace_sql("INSERT INTO spend", f"CREATE {declaration}; INSERT INTO spend")
         job.replace_sql(format_total_query(), format_total_query(table="other"))
     assert "repeat results that an earlier query has written to 'spend'" in job.read_refusal("--allow-changes")
 

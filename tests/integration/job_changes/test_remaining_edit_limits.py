@@ -8,7 +8,6 @@ import pytest
 from adoption_jobs import preview_edit, set_time_zone
 from cluster_client import start_cluster, submit_job, wait_for_checkpoints, wait_for_nodes
 from kafka_jobs import FILE_SINK
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from minio_server import MinioServer
 from recorded_savepoints import SESSION
@@ -36,10 +35,7 @@ def topic(kafka, driver):
     return EventTopic(kafka, driver)
 
 
-@pytest.mark.parametrize(
-    "source",
-    ["events", pytest.param("hinted", marks=mark_known_bug(103))],
-)
+@pytest.mark.parametrize("source", ["events", "hinted"])
 def test_a_hinted_job_with_overrides_can_gain_a_sink(source, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, 2)
     override = {"kind": "idle", "step": {"tick": 0, "index": 0}, "table": "events", "partition": 1, "offset": 0}
@@ -71,8 +67,8 @@ def test_a_hint_can_change_in_a_view_that_precedes_the_sinks(topic, tmp_path):
     topic.produce_seconds(range(15))
     run_until_window(tmp_path, sql, "totals", 0)
     sql = sql.replace("'1 h'", "'2 h'")
-    # Another hint gives another table, which is read from its start.
-    assert "Give it a new sink" in preview_edit(tmp_path, sql, expected_status=REFUSED_STATUS)
+    assert "No query with saved state would change" in preview_edit(tmp_path, sql)
+    # For a query with a new sink, another hint gives another table, which is read from its start.
     sql = sql.replace(format_insert("totals", "hinted"), declare_sink("added") + format_insert("added", "hinted"))
     topic.produce_seconds(range(15, 25))
     run_until_window(tmp_path, sql, "added", 10, "--allow-changes")

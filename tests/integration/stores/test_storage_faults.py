@@ -108,8 +108,8 @@ def delete_file(path):
 
 @pytest.mark.parametrize(
     ("directory_name", "damage"),
-    [(name, damage) for name in ("log", "manifests", "parts") for damage in (flip_bits, truncate_file)]
-    + [("manifests", delete_file), ("parts", delete_file)],
+    [(name, damage) for name in ("log", "definitions", "manifests", "parts") for damage in (flip_bits, truncate_file)]
+    + [("definitions", delete_file), ("manifests", delete_file), ("parts", delete_file)],
 )
 def test_damaged_store_fails_the_job_until_it_is_repaired(directory_name, damage, tmp_path):
     kill_job_with_state(tmp_path)

@@ -1,4 +1,4 @@
-#include "checkpoint/identity_migration.h"
+#include "migration/identity_migration.h"
 
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
@@ -6,12 +6,13 @@
 #include <algorithm>
 #include <set>
 
-#include "checkpoint/hinted_tables.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/source_layout.h"
 #include "checkpoint/stored_message.h"
 #include "connectors/sink_reader.h"
+#include "migration/version1_plan.h"
+#include "migration/version1_signature.h"
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
 #include "plan/option_class.h"
@@ -25,14 +26,15 @@ namespace {
 using Identity = proto::PlanIdentity;
 
 // Returns the saved index of each unchanged query, by its index in `plan`.
-std::map<int, int> MatchVersion1Queries(const Identity& saved, const LogicalPlan& plan) {
+std::map<int, int> MatchVersion1Queries(const Identity& saved, const Version1Plan& version1_plan) {
+  const auto& [plan, signature_hashes] = version1_plan;
   std::map<int, int> saved_indexes;
   for (int saved_index = 0; saved_index < saved.queries_size(); ++saved_index) {
     const Identity::Query& saved_query = saved.queries(saved_index);
     for (int index = 0; index < std::ssize(plan.queries); ++index) {
       const Query& query = plan.queries[index];
       if (query.sink->name == saved_query.sink_name() &&
-          ComputeChecksum(query.version1_signature) == saved_query.version1_signature_hash() &&
+          signature_hashes[index] == saved_query.version1_signature_hash() &&
           !HasRedefinedState(*query.unfiltered_root) && saved_indexes.emplace(index, saved_index).second) {
         break;
       }
@@ -42,12 +44,12 @@ std::map<int, int> MatchVersion1Queries(const Identity& saved, const LogicalPlan
 }
 
 // Returns `plan`, or its version with the constants of release 0.1.0 if that has more of the saved queries.
-LogicalPlan SelectVersion1Plan(const Identity& saved, const LogicalPlan& plan) {
-  const size_t match_count = MatchVersion1Queries(saved, plan).size();
-  if (std::cmp_equal(match_count, saved.queries_size())) return plan;
-  LogicalPlan old_plan =
-      CompileJob(plan.sql, {.uses_version1_constants = true, .reserved_table_indexes = ListHintedTables(plan)});
-  return MatchVersion1Queries(saved, old_plan).size() > match_count ? old_plan : plan;
+Version1Plan SelectVersion1Plan(const Identity& saved, const LogicalPlan& plan) {
+  Version1Plan reduced_plan = CompileVersion1Plan(plan, /*reduces_constants=*/true);
+  const size_t match_count = MatchVersion1Queries(saved, reduced_plan).size();
+  if (std::cmp_equal(match_count, saved.queries_size())) return reduced_plan;
+  const Version1Plan old_plan = CompileVersion1Plan(plan, /*reduces_constants=*/false);
+  return MatchVersion1Queries(saved, old_plan).size() > match_count ? old_plan : reduced_plan;
 }
 
 // Removes from `saved_indexes` the queries whose state is unusable. A state that the checkpoint lacks gets no name.
@@ -61,7 +63,7 @@ void MigrateStateNames(const PhysicalPlan& plan, const LogicalPlan& version1_pla
     indexes[saved_index] = index;
     if (!saved_starts.empty()) options.query_starts[index].checkpoint_id = saved_starts.at(saved_index).checkpoint_id;
   }
-  options.uses_version1_operators = true;
+  options.keeps_reference_sessions = true;
   const PhysicalPlan new_plan = CreatePhysicalPlan(plan.logical_plan, plan.connectors, options);
   options.signature_scheme = &kVersion1Scheme;
   const PhysicalPlan old_plan = CreatePhysicalPlan(version1_plan, plan.connectors, options);
@@ -170,20 +172,17 @@ bool MigrateFingerprints(const PhysicalPlan& plan, proto::Manifest& manifest) {
   }
   const Identity current = ComputePlanIdentity(plan);
   const Identity saved = ReconstructSavedIdentity(plan, manifest);
-  const LogicalPlan version1_plan = SelectVersion1Plan(identity, plan.logical_plan);
+  const Version1Plan version1_plan = SelectVersion1Plan(identity, plan.logical_plan);
   std::map<int, int> saved_indexes = MatchVersion1Queries(identity, version1_plan);
   // With a fraction in between, which only fuzzers use, signatures also choose the operators.
   const double reference_fraction = manifest.spec().reference_fraction();
   if (reference_fraction == 0 || reference_fraction == 1)
-    MigrateStateNames(plan, version1_plan, saved_indexes, manifest);
+    MigrateStateNames(plan, version1_plan.plan, saved_indexes, manifest);
 
+  AddVersion1QueryTables(identity);
   for (Identity::Query& query : *identity.mutable_queries()) {
     query.clear_version1_signature_hash();
     query.set_is_stateful(true);
-    query.set_sink_index(
-        std::ranges::find(identity.tables(), query.sink_name(), &Identity::Table::name)->table_index());
-    for (const proto::TablePartitions& table : manifest.tables()) query.add_source_indexes(table.table_index());
-    *query.mutable_unordered_source_indexes() = query.source_indexes();
   }
   std::set<int> unchanged_source_indexes;  // A version 1 signature covers the watermarks of the query's tables.
   for (const auto& [index, saved_index] : saved_indexes) {
@@ -251,6 +250,16 @@ bool MigratePatterns(const PhysicalPlan& plan, proto::Manifest& manifest) {
 }
 
 }  // namespace
+
+void AddVersion1QueryTables(Identity& identity) {
+  for (Identity::Query& query : *identity.mutable_queries()) {
+    for (const Identity::Table& table : identity.tables()) {
+      if (table.name() == query.sink_name()) query.set_sink_index(table.table_index());
+      if (table.is_read_in_order() || table.is_read_without_order()) query.add_source_indexes(table.table_index());
+    }
+    *query.mutable_unordered_source_indexes() = query.source_indexes();
+  }
+}
 
 void CheckUnsavedOptionsAreConfirmed(const LogicalPlan& plan, const proto::Manifest& manifest) {
   if (manifest.identity().fingerprint_version() >= kFingerprintVersion || CompileSavedSql(manifest.spec())) return;

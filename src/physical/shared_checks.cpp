@@ -1,7 +1,8 @@
+#include "physical/shared_checks.h"
+
 #include <map>
 
 #include "plan/fingerprint.h"
-#include "sql/planner/rewrites.h"
 
 namespace lockstep {
 namespace {

@@ -1,4 +1,4 @@
-#include "checkpoint/state_migration.h"
+#include "migration/state_migration.h"
 
 #include <xxhash.h>
 

@@ -5,6 +5,9 @@
 
 namespace lockstep {
 
+// Fingerprint version 1 stored only the name of each query's sink. Adds its id, and every source of the job.
+void AddVersion1QueryTables(proto::PlanIdentity& identity);
+
 // Precedes MigrateIdentity at an admission. Throws PlanError if that would adopt the options of `plan` as the saved
 // ones, unless the user has confirmed them with kOptionsUnchangedKey.
 void CheckUnsavedOptionsAreConfirmed(const LogicalPlan& plan, const proto::Manifest& manifest);

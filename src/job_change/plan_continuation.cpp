@@ -1,0 +1,110 @@
+#include "job_change/plan_continuation.h"
+
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_message.h"
+#include "checkpoint/stored_plan.h"
+#include "job_change/table_ids.h"
+#include "migration/job_conversion.h"
+
+namespace lockstep {
+namespace {
+
+TableId ConvertTableId(TableId submitted_id, const PhysicalPlan& submitted_plan, const LogicalPlan& plan) {
+  const int declaration_index = submitted_plan.compiled_plan.tables.at(submitted_id)->declaration_index;
+  const auto table = std::ranges::find(plan.tables, declaration_index, &TableDefinition::declaration_index);
+  LOCKSTEP_CHECK(table != plan.tables.end(), "the plan has no table with declaration index {}", declaration_index);
+  return (*table)->table_index;
+}
+
+bool IsSameDeclaration(const TableDefinition& table, const LogicalPlan& other_plan) {
+  if (table.table_index >= std::ssize(other_plan.tables)) return false;
+  const TableDefinition& other = *other_plan.tables[table.table_index];
+  return table.name == other.name && table.source_digest == other.source_digest &&
+         table.physical_columns == other.physical_columns;
+}
+
+// Both plans must have the job's table ids.
+void KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
+  EditTables(plan, [&](TableDefinition& table) {
+    if (!IsSameDeclaration(table, stored_plan)) return;
+    table.event_time = stored_plan.tables[table.table_index]->event_time;
+    table.watermark = stored_plan.tables[table.table_index]->watermark;
+  });
+  std::map<std::pair<TableId, std::string>, const Query*> stored_queries;  // By sink and source digest.
+  for (const Query& query : stored_plan.queries) {
+    const auto is_unchanged = [&](const auto& entry) { return IsSameDeclaration(*entry.second, plan); };
+    if (IsSameDeclaration(*query.sink, plan) && std::ranges::all_of(ListScannedTables(*query.root), is_unchanged))
+      stored_queries[{query.sink->table_index, query.source_digest}] = &query;
+  }
+  for (Query& query : plan.queries) {
+    const auto stored = stored_queries.find({query.sink->table_index, query.source_digest});
+    if (stored == stored_queries.end()) continue;
+    Query kept_query = ReplaceTables(*stored->second, plan.tables);
+    // Two declarations of one name can have equal digests.
+    if (ListScannedTables(*kept_query.root) != ListScannedTables(*query.root)) continue;
+    kept_query.location = query.location;
+    kept_query.refusals = std::move(query.refusals);
+    query = std::move(kept_query);
+  }
+}
+
+PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Manifest& saved,
+                             const std::filesystem::path& working_directory) {
+  const LogicalPlan& submitted = submitted_plan.compiled_plan;
+  proto::PlanIdentity identity = saved.identity();
+  const LogicalPlan stored_plan =
+      saved.spec().plan().empty() ? ReconstructTables(saved.spec(), submitted, identity) : ReadStoredPlan(saved.spec());
+  const std::vector<TableAssignment> assignments =
+      AssignTableIds(submitted, ComputePlanIdentity(submitted_plan), stored_plan, identity);
+  LogicalPlan plan = AssignTables(submitted, assignments);
+  KeepUnchangedPlans(stored_plan, plan);
+  JobConnectors connectors = assignments == ListTableAssignments(submitted)
+                                 ? submitted_plan.connectors
+                                 : ContinueConnectors(submitted_plan, plan, working_directory);
+  return CreatePhysicalPlan(std::move(plan), std::move(connectors), submitted_plan.options);
+}
+
+}  // namespace
+
+PhysicalPlan ContinueStoredPlan(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest,
+                                const std::filesystem::path& working_directory) {
+  if (manifest.checkpoint_id() == 0) return submitted_plan;
+  PhysicalPlan plan = ContinueVersion(submitted_plan, manifest, working_directory);
+  // Until an edit is final, another one starts from the job before it.
+  if (manifest.has_before_change() && FindDifference(manifest.identity(), ComputePlanIdentity(plan)))
+    return ContinueVersion(submitted_plan, manifest.before_change(), working_directory);
+  return plan;
+}
+
+PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, proto::JobSpec& spec) {
+  PhysicalPlan plan = ContinueStoredPlan(submitted_plan, manifest, spec.working_directory());
+  proto::PlanIdentity saved = manifest.identity();
+  saved.mutable_queries()->MergeFrom(manifest.before_change().identity().queries());
+  CheckSourceOrder(plan.compiled_plan, saved);
+  StorePlan(plan.compiled_plan, spec);
+  if (!spec.replayed_overrides().empty()) {
+    proto::OverrideList list;
+    const bool is_parsed = list.ParseFromString(spec.replayed_overrides());
+    LOCKSTEP_CHECK(is_parsed, "the replayed overrides of job '{}' are no OverrideList", spec.name());
+    for (proto::Override& entry : *list.mutable_overrides())
+      entry.set_partition_id(ConvertPartitionId(entry.partition_id(), submitted_plan, plan.compiled_plan));
+    spec.set_replayed_overrides_hash(ComputeChecksum(list.SerializeAsString()) | 1);
+    spec.clear_replayed_overrides();
+  }
+  return plan;
+}
+
+JobConnectors ContinueConnectors(const PhysicalPlan& submitted_plan, const LogicalPlan& plan,
+                                 const std::filesystem::path& working_directory) {
+  JobConnectors connectors = CreateConnectors(plan, working_directory);
+  for (const auto& [submitted_id, partitions] : submitted_plan.connectors.replayed_partitions)
+    connectors.replayed_partitions[ConvertTableId(submitted_id, submitted_plan, plan)] = partitions;
+  return connectors;
+}
+
+int64_t ConvertPartitionId(int64_t partition_id, const PhysicalPlan& submitted_plan, const LogicalPlan& plan) {
+  return MakePartitionId(ConvertTableId(GetTableIndex(partition_id), submitted_plan, plan),
+                         GetPartitionIndex(partition_id));
+}
+
+}  // namespace lockstep

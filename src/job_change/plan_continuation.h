@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+
+// A submitted plan is what the SQL compiles to as a new job. These functions make it that of a job with a checkpoint.
+namespace lockstep {
+
+// Returns `submitted_plan` with the table ids of the manifest's job, and with the stored plan of each query and table
+// whose text is unchanged. A change of the planner therefore reaches only new and edited queries.
+PhysicalPlan ContinueStoredPlan(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest,
+                                const std::filesystem::path& working_directory);
+
+// The same for an admission, which also stores the result in `spec`. Throws PlanError.
+PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, proto::JobSpec& spec);
+
+// In these two, `plan` continues `submitted_plan`. Its connectors get the replayed partitions of that plan.
+JobConnectors ContinueConnectors(const PhysicalPlan& submitted_plan, const LogicalPlan& plan,
+                                 const std::filesystem::path& working_directory);
+int64_t ConvertPartitionId(int64_t partition_id, const PhysicalPlan& submitted_plan, const LogicalPlan& plan);
+
+}  // namespace lockstep

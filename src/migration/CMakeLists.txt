@@ -1,0 +1,2 @@
+pkg_check_modules(migration_libraries REQUIRED IMPORTED_TARGET re2)
+lockstep_add_library(migration LAYERS checkpoint LIBRARIES PkgConfig::migration_libraries)
