@@ -44,7 +44,7 @@ Append order would have given a cut, but it records overrides, evaluates the WAT
   would lose the order within a transaction or a burst. So a partition without unread records takes the greatest clock that any partition had before. In a backlog
   nothing shows when a record was appended, and the manual states that limit.
 - The tables of a union first had separate cuts, and a new partition joined up to 5 s late. Both are now covered.
-- A bounded table that a stateful query also reads has one stored position for both, so it stays in canonical order and is not aligned with other tables (bug 429). The manual states that too.
+- A bounded table that a stateful query also reads has one stored position for both, so it stays in canonical order and is not aligned with other tables ([bug 429](bug-429-bounded-stateless-order.md), fixed since).
 
 ## Mistakes in the merge
 

@@ -7,6 +7,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
+#include "migration/identity_migration.h"
 #include "physical/query_nodes.h"
 #include "store/sharded_store.h"
 
@@ -36,6 +37,15 @@ StoredJob ReadStoredJob(ObjectStore& store, const std::string& name) {
       if (!ReadEntryAfter(store, entry.sequence())) throw;
     }
   }
+}
+
+StoredJob MigratePositions(const PhysicalPlan& plan, StoredJob job) {
+  proto::Manifest migrated = job.manifest;
+  MigrateIdentity(plan, migrated);
+  job.manifest.mutable_progress()->Swap(migrated.mutable_progress());
+  job.manifest.mutable_tables()->Swap(migrated.mutable_tables());
+  job.manifest.mutable_spec()->mutable_start_cuts()->Swap(migrated.mutable_spec()->mutable_start_cuts());
+  return job;
 }
 
 std::vector<const SourceStep*> FindQuerySources(const PhysicalPlan& plan, int query_index) {

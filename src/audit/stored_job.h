@@ -20,6 +20,9 @@ struct StoredJob {
 // Throws PlanError if there is no such job.
 StoredJob ReadStoredJob(ObjectStore& store, const std::string& name);
 
+// Returns `job` with the positions that a resume with `plan` would give its queries.
+StoredJob MigratePositions(const PhysicalPlan& plan, StoredJob job);
+
 // Returns the source steps that the query with `query_index` reads.
 std::vector<const SourceStep*> FindQuerySources(const PhysicalPlan& plan, int query_index);
 

@@ -498,7 +498,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   const StoredJob earlier_job = ReadStoredJob(store, options.job_name);
   std::map<int, SinkRows> sinks = ReadSinks(store, plan, earlier_job, options);
   // Output follows its checkpoint, so this one covers every row that was read.
-  const StoredJob job = ReadStoredJob(store, options.job_name);
+  const StoredJob job = MigratePositions(plan, ReadStoredJob(store, options.job_name));
   const std::vector<WatermarkOverride> overrides = ReadOverridesWithCut(store, job);
   const bool is_same_checkpoint = earlier_job.manifest.checkpoint_id() == job.manifest.checkpoint_id();
   const bool is_published = IsFullyPublished(earlier_job) && is_same_checkpoint;

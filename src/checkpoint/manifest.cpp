@@ -190,6 +190,12 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state) {
   return progress;
 }
 
+void ConvertToUnordered(proto::PartitionProgress& progress) {
+  progress.set_is_ordered(false);
+  progress.set_watermark(kMinWatermark);
+  progress.clear_append();
+}
+
 std::vector<PartitionInfo> DecodePartitions(const google::protobuf::RepeatedPtrField<proto::Partition>& stored) {
   std::vector<PartitionInfo> partitions;
   for (const proto::Partition& partition : stored) {

@@ -38,6 +38,9 @@ KeyGroupMap DecodeKeyGroupMap(const proto::Placement& placement);
 PartitionState DecodePartitionState(const proto::PartitionProgress& progress);
 proto::PartitionProgress EncodePartitionState(const PartitionState& state);
 
+// Keeps the position and the counts of `progress`, for a pipeline without watermarks.
+void ConvertToUnordered(proto::PartitionProgress& progress);
+
 std::vector<PartitionInfo> DecodePartitions(const google::protobuf::RepeatedPtrField<proto::Partition>& stored);
 
 // Returns no partitions for a table that the manifest does not list.

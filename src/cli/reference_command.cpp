@@ -127,8 +127,9 @@ ReferenceResult RunPasses(const LogicalPlan& plan, const std::vector<ReferencePa
 std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job, ReferenceOptions& options,
                                            std::function<void()>& check_input) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
-  const StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
+  StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, stored_job);
+  stored_job = MigratePositions(plan, std::move(stored_job));
   options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
   job.connectors = plan.connectors;

@@ -183,7 +183,7 @@ class JobChange {
     }
   }
 
-  // The first stateful query of an unbounded table reads it from the start, and must not fail the other queries.
+  // The first stateful query of a topic reads it from the start, and must not fail the other queries.
   void CheckStartIsRetained(const SavedTable& table, SqlLocation location) const {
     const int index = table.table_index();
     if (const auto cause = FindUnreadableStart(*plan_.connectors.sources.at(index), GetPartitions(manifest_, index))) {
@@ -194,14 +194,12 @@ class JobChange {
     }
   }
 
-  // The first stateless query of an unbounded table starts where the stateful ones stand.
+  // The first stateless query of a topic starts where the stateful ones stand.
   void StartUnorderedReading(int table_index) {
     for (int index = 0, count = manifest_.progress_size(); index < count; ++index) {
       proto::PartitionProgress progress = manifest_.progress(index);
       if (progress.table_index() != table_index) continue;
-      progress.set_is_ordered(false);
-      progress.set_watermark(kMinWatermark);
-      progress.clear_append();
+      ConvertToUnordered(progress);
       *manifest_.add_progress() = std::move(progress);
     }
   }

@@ -11,6 +11,7 @@
 #include "checkpoint/source_layout.h"
 #include "checkpoint/stored_message.h"
 #include "connectors/sink_reader.h"
+#include "migration/position_migration.h"
 #include "migration/version1_plan.h"
 #include "migration/version1_signature.h"
 #include "physical/query_nodes.h"
@@ -275,7 +276,9 @@ void CheckUnsavedOptionsAreConfirmed(const LogicalPlan& plan, const proto::Manif
 bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
   const bool has_migrated_fingerprints = MigrateFingerprints(plan, manifest);
   const bool has_migrated_patterns = MigratePatterns(plan, manifest);
-  return MigrateSourceLayouts(plan, manifest) || has_migrated_fingerprints || has_migrated_patterns;
+  const bool has_migrated_positions = MigrateStatelessPositions(plan, manifest);
+  return MigrateSourceLayouts(plan, manifest) || has_migrated_fingerprints || has_migrated_patterns ||
+         has_migrated_positions;
 }
 
 }  // namespace lockstep

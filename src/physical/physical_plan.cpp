@@ -341,7 +341,8 @@ class PhysicalPlanner {
   StreamView PlanScan(const LogicalNode& node, const ReplacedNode& query_node, bool feeds_state) {
     const LogicalNode rows{.operation = ScanNode{std::get<ScanNode>(node.operation).table}};
     const int table_index = std::get<ScanNode>(node.operation).table->table_index;
-    const bool is_ordered = feeds_state || plan_.connectors.sources.at(table_index)->IsBounded();
+    const Source& source = *plan_.connectors.sources.at(table_index);
+    const bool is_ordered = feeds_state || (source.IsBounded() && source.HasDeterministicOutliers());
     const bool has_floors = feeds_state && std::ranges::any_of(operator_scans_, [&](const ScanWatermark& scan) {
                               return options_.skippable_tables.contains(scan.table_index);
                             });

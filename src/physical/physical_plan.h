@@ -130,7 +130,7 @@ struct PhysicalNode {
 
 // The tables that share a cut: in watermark order all that meet in stateful operators, and otherwise one.
 struct Pipeline {
-  // False for stateless queries over unbounded tables, which wait for no cut and have no watermarks.
+  // False for stateless queries over a topic, bounded or not. They have their own positions and no watermarks.
   bool is_ordered = true;
   bool is_append_order = false;
   int group_id = 0;  // Equal for pipelines in append order whose tables meet in stateful operators.

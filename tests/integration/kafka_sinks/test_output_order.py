@@ -10,7 +10,6 @@ import pytest
 from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, create_topic, format_options, get_table_options, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 
 pytestmark = pytest.mark.xdist_group("output_order")
@@ -106,7 +105,7 @@ def test_backlog_is_in_order_across_checkpoints_and_a_recovery(kafka, driver, tm
     assert measure_disorder_ms(partitions) == 0
 
 
-@pytest.mark.parametrize("has_window_query", [False, pytest.param(True, marks=mark_known_bug(429))])
+@pytest.mark.parametrize("has_window_query", [False, True])
 def test_union_of_bounded_tables_is_in_order(kafka, driver, tmp_path, has_window_query):
     output_topic = create_topic(driver)
     sql = f"""CREATE TABLE results ({COLUMNS}) WITH ({format_options(get_table_options(kafka, output_topic))});

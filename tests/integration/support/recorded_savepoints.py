@@ -269,19 +269,28 @@ def record_submitted_job(directory):
         run_lockstep(directory, "stop", "job")
 
 
-def record_kafka_job(directory):
+def record_kafka_job(directory, names=KAFKA_QUERY_NAMES, source_options=None, queries=QUERIES):
     with (
         KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS) as cluster,
         KafkaDriver(cluster.get_bootstrap_servers()) as driver,
     ):
         os.environ[SERVERS_VARIABLE] = cluster.get_bootstrap_servers()
-        for topic in ["events", *KAFKA_QUERY_NAMES]:
+        for topic in ["events", *names]:
             driver.create_topic(topic, PARTITION_COUNT)
         produce_events(driver, range(STOP_EVENT_COUNT))
-        source = get_kafka_table("events") | {"scan.startup.mode": "earliest-offset"}
-        (directory / "job.sql").write_text(format_job(KAFKA_QUERY_NAMES, source, get_kafka_table))
+        source = get_kafka_table("events") | {"scan.startup.mode": "earliest-offset"} | (source_options or {})
+        (directory / "job.sql").write_text(format_job(names, source, get_kafka_table, queries=queries))
         run_until_event(directory, STOP_EVENT_COUNT - 100)
         cluster.brokers[0].stop(signal.SIGTERM)
+
+
+def record_bounded_topic_job(directory):
+    """A query without state shares the bounded table with one that has state. Its end offsets are not written yet."""
+    end_offset = 2 * STOP_EVENT_COUNT // PARTITION_COUNT
+    end_offsets = ";".join(f"partition:{index},offset:{end_offset}" for index in range(PARTITION_COUNT))
+    options = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": end_offsets}
+    queries = QUERIES | {"copies": "SELECT CAST(t AS STRING), k, id, score, name FROM events"}
+    record_kafka_job(directory, ["copies", "tumble_ordered"], options, queries)
 
 
 def format_two_table_job(other_options):
@@ -328,6 +337,7 @@ RECORDERS = {
     ),
     "submitted": record_submitted_job,
     "kafka": record_kafka_job,
+    "bounded-topic": record_bounded_topic_job,
     "rows-native": record_row_queries,
     "rows-reference": lambda directory: record_row_queries(directory, "--operators", "reference"),
     "rows-spilled": lambda directory: record_row_queries(directory, "--memory-limit", "256KiB"),

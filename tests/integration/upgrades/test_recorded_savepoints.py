@@ -1,5 +1,6 @@
 """Every kind of state that a release has stored is restored whole. recorded_savepoints.py describes the archives."""
 
+import json
 import tarfile
 
 import pytest
@@ -34,7 +35,9 @@ def list_archives(kind):
 KAFKA_ARCHIVES = list_archives("kafka")
 SUBMITTED_ARCHIVE = "version-1-submitted.tar.xz"
 FILE_ARCHIVES = sorted(
-    set(list_archives("*")).difference(*map(list_archives, ["kafka", "submitted", "unrolled-avro", "unpublished"]))
+    set(list_archives("*")).difference(
+        *map(list_archives, ["kafka", "bounded-topic", "submitted", "unrolled-avro", "unpublished"])
+    )
 )
 RESTORE_OPTIONS = {
     "checkpoint": ["--parallelism", 3],
@@ -88,6 +91,23 @@ def test_unpublished_output_reaches_kafka_once(archive_name, origin, require_mic
         run_lockstep(tmp_path, "run", "job.sql", *RESTORE_OPTIONS[origin])
         rows = {name: sorted(message.value.encode() for message in driver.consume(name)) for name in KAFKA_QUERY_NAMES}
     assert rows == read_committed_rows(tmp_path / "output")
+
+
+@pytest.mark.parametrize("origin", RESTORE_OPTIONS)
+@pytest.mark.parametrize("archive_name", list_archives("bounded-topic"))
+def test_stateless_query_resumes_in_a_bounded_topic(archive_name, origin, require_micromamba, tmp_path, monkeypatch):
+    extract_archive(archive_name, tmp_path)
+    with (
+        KafkaCluster(tmp_path / "kafka", settings=BROKER_SETTINGS) as cluster,
+        KafkaDriver(cluster.get_bootstrap_servers()) as driver,
+    ):
+        monkeypatch.setenv(SERVERS_VARIABLE, cluster.get_bootstrap_servers())
+        assert verify_job(tmp_path).count(" equal ") == 2
+        produce_events(driver, range(STOP_EVENT_COUNT, 2 * STOP_EVENT_COUNT))
+        run_lockstep(tmp_path, "run", "job.sql", *RESTORE_OPTIONS[origin])
+        ids = sorted(json.loads(message.value)["number"] for message in driver.consume("copies"))
+        assert ids == sorted(json.loads(message.value)["id"] for message in driver.consume("events"))
+        assert verify_job(tmp_path, *(["--store", "new-store"] if origin == "savepoint" else [])).count(" equal ") == 2
 
 
 @pytest.mark.parametrize("archive_name", list_archives("submitted"))
