@@ -5,9 +5,9 @@
 A comparison of the NULLs in a copied table with `audit --records` differed for 37 to 45 of 3,000 records, in JSON and CSV, from files and from Kafka. Each had a number beyond
 its column's precision. As in Flink that is NULL even without `ignore-parse-errors`, so the parsers took it for a success, and counted only failures.
 
-It is open, and `test_a_decimal_that_overflows_is_listed_without_ignore_parse_errors` is expected to fail. An attempt counted every scalar that has content and yields NULL, in Avro too, and made
-the fast paths decline such a record. It passed that test and failed three others. `JsonFastPathsEqualParser` found a nested overflow that only the parser reported, which was not traced. Two tests
-require the JSON fast paths to accept all generated records, probably including such numbers. Failing the job was rejected, since Flink's rows have the NULL.
+Every scalar that has content and yields NULL is now counted, in Avro too, and the fast paths decline such a record. The test is `test_a_decimal_that_overflows_is_listed_without_ignore_parse_errors`.
+The first version missed a column that no query reads, because `ScalarReader` checked only its syntax; `JsonFastPathsEqualParser` found that. The two tests that require the fast paths to accept
+every valid record now generate no overflow. Failing the job was rejected, since Flink's rows have the NULL.
 
 ## Bug 433: partly late records before a savepoint
 

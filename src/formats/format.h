@@ -41,7 +41,7 @@ struct MalformedRecord {
   std::string payload;
   Kind kind = Kind::kMalformed;
   int64_t record_count = 1;        // A skipped range that could not be read has one entry for all its offsets.
-  int64_t nulled_value_count = 0;  // Invalid values in its rows that ignore-parse-errors has replaced by NULL.
+  int64_t nulled_value_count = 0;  // Invalid or overflowing values in its rows that have become NULL.
 
   bool HasRows() const { return kind == Kind::kPartial || kind == Kind::kNulled; }
 };

@@ -127,7 +127,12 @@ class DecoderFuzzTest : public testing::Test {
       row_subfields.Merge(input.DrawSubfields(row_type, field));
       subfields.push_back(FindSubfields(row_type, row_subfields, field));
     }
-    const auto describe_rows = [&](const DecodedRows& decoded, bool includes_partial_records) {
+    const auto describe_rows = [&](DecodedRows decoded, bool includes_partial_records) {
+      // A scan need not validate the other fields, in which a DECIMAL can overflow.
+      if (!includes_partial_records && !format.IgnoresParseErrors()) {
+        std::erase_if(decoded.malformed_records,
+                      [](const MalformedRecord& record) { return record.kind == MalformedRecord::Kind::kNulled; });
+      }
       return DescribeRows(PruneRows(decoded, subfields), includes_partial_records);
     };
     const auto fast = format.CreateDecoder(fields, {DecodeMode::kFast, row_subfields});
@@ -391,6 +396,7 @@ TEST(NumberWriterTest, EqualsTheGeneralConversions) {
 TEST(JsonFastPathTest, AcceptsValidRecordsInAnyLayout) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     RandomInput input(seed);
+    input.allows_decimal_overflow = false;  // The parser reports such a record.
     Schema schema = input.DrawSchema(2, true);
     std::vector<std::string> payloads;
     for (int index = 0; index < 200; ++index) {
@@ -412,6 +418,7 @@ TEST(JsonIndexReaderTest, AcceptsValidRecordsWithEscapesAndSpacing) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     LimitInstructionSet(static_cast<InstructionSet>(seed % 3));
     RandomInput input(seed);
+    input.allows_decimal_overflow = false;
     const Schema schema = input.DrawSchema(2, true);
     std::vector<std::string> payloads(RecordTile::kCapacity);
     for (std::string& payload : payloads) {

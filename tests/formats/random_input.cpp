@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "formats/text/scalar_text.h"
+
 namespace lockstep {
 
 DataType RandomInput::DrawType(int max_depth, bool has_maps) {
@@ -157,8 +159,9 @@ std::string RandomInput::DrawScalarText(const DataType& type) {
     case TypeKind::kTimestampLtz:
       return DrawTimestamp(type);
     default:
-      return sign + DrawDigits(DrawChance(0.8) ? 6 : 18) +
-             (DrawChance(0.8) ? "." + DrawDigits(DrawChance(0.8) ? 6 : 18) : "");
+      const std::string text = sign + DrawDigits(DrawChance(0.8) ? 6 : 18) +
+                               (DrawChance(0.8) ? "." + DrawDigits(DrawChance(0.8) ? 6 : 18) : "");
+      return allows_decimal_overflow || !ParseScalarText(text, type).value().IsNull() ? text : "0";
   }
 }
 

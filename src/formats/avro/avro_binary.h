@@ -121,10 +121,14 @@ class AvroInput {
     value_budget_ -= count;
   }
 
+  // The decimals that have overflowed their declared type.
+  NulledValues& nulled_values() { return nulled_values_; }
+
  private:
   const char* position_;
   const char* end_;
   size_t value_budget_;
+  NulledValues nulled_values_;
 };
 
 inline void AppendAvroLong(int64_t value, OutputBuffer& output) {

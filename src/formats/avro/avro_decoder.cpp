@@ -65,6 +65,7 @@ class AvroParser final : public RecordParser {
     const AvroSchemaResolution& resolution = resolutions_->FindResolution(payload);
     AvroInput input(payload.substr(resolutions_->prefix_size()));
     rows.push_back(std::get<Row>(resolution.Read(input).data));
+    nulled_values() = std::move(input.nulled_values());
   }
 
  private:

@@ -171,6 +171,7 @@ class FieldDecoder {
     try {
       AvroInput input({position, end});
       const Value value = resolution_.Read(input);
+      if (input.nulled_values().count != 0) return nullptr;  // The parser reports the record.
       if (column_ != nullptr) column_->SetValue(row, value);
       return input.position();
     } catch (const MalformedError&) {

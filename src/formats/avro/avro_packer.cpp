@@ -291,6 +291,7 @@ class AvroPacker::Reader {
         return {input.position(), cursor.output};
       }
       const Value value = node.resolution->Read(input);
+      if (input.nulled_values().count != 0) return {};  // The parser reports the record.
       return {input.position(), Writes && node.is_packed ? output_->PackValue(value, cursor.output)
                                                          : PackPlaceholder(node, cursor.output)};
     } catch (const MalformedError&) {

@@ -181,7 +181,13 @@ Value AvroSchemaResolution::ReadText(AvroInput& input) const {
   } else {
     bytes = writer->kind == AvroKind::kFixed ? input.ReadFixed(writer->fixed_size) : input.ReadBytes();
   }
-  if (field->type.kind == TypeKind::kDecimal) return ConvertDecimal(bytes, field->type);
+  if (field->type.kind == TypeKind::kDecimal) {
+    Value value = ConvertDecimal(bytes, field->type);
+    if (value.IsNull())
+      input.nulled_values().AddValues(
+          1, fmt::format("field '{}': the value exceeds {}", field->name, field->type.ToString()));
+    return value;
+  }
   if (field->type.kind == TypeKind::kString && !IsUtf8(bytes)) return {ConvertToValidUtf8(bytes)};
   return {std::string(bytes)};
 }

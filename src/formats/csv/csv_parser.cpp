@@ -123,7 +123,7 @@ Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOpti
   if (text == options.null_literal) return {};
   std::optional<Value> value = ConvertScalar(text, type);
   if (!value && !options.ignores_parse_errors) ThrowInvalidValue(text, type);
-  if (!value && !text.empty()) nulled.AddValues(1, DescribeInvalidValue(text, type));
+  if ((!value || value->IsNull()) && !text.empty()) nulled.AddValues(1, DescribeInvalidValue(text, type));
   return std::move(value).value_or(Value{});
 }
 

@@ -16,7 +16,7 @@ std::unique_ptr<RecordParser> CreateCsvParser(const Schema& schema, const CsvOpt
                                               BlankLineFilter is_blank_line_row);
 
 // Converts the content of one field. An invalid value throws MalformedError or, if parse errors are ignored, becomes
-// NULL. It is then added to `nulled`, unless its text is empty.
+// NULL. It is then added to `nulled`, unless its text is empty. So is a DECIMAL that overflows, which is always NULL.
 Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOptions& options, NulledValues& nulled);
 
 }  // namespace lockstep

@@ -78,6 +78,7 @@ void JsonParser::CheckRecordEnd(std::string_view payload) const {
 }
 
 const char* JsonParser::ParseValue(std::string_view input, const DataType& type, size_t max_depth, Value& value) {
+  nulled_values().count = 0;
   try {
     tokenizer_.Reset(input, max_depth);
     if (tokenizer_.Advance() == JsonToken::kEnd) return nullptr;
@@ -85,6 +86,7 @@ const char* JsonParser::ParseValue(std::string_view input, const DataType& type,
   } catch (const MalformedError&) {
     return nullptr;
   }
+  if (nulled_values().count != 0) return nullptr;  // Parse reports the record.
   return tokenizer_.depth() == 0 && !tokenizer_.has_syntax_error() ? tokenizer_.cursor() : nullptr;
 }
 
@@ -107,7 +109,8 @@ Value JsonParser::Convert(const DataType& type) {
   if (type.kind == TypeKind::kMap) return {ConvertMap(type)};
   std::optional<Value> value = ConvertScalar(type);
   if (!value && !options_.ignores_parse_errors) ThrowInvalidValue(tokenizer_.text(), type);
-  if (!value) nulled_values().AddValues(1, DescribeInvalidValue(tokenizer_.text(), type));
+  // A DECIMAL that overflows is NULL even if parse errors are not ignored.
+  if (!value || value->IsNull()) nulled_values().AddValues(1, DescribeInvalidValue(tokenizer_.text(), type));
   if (!value && type.kind == TypeKind::kBytes && tokenizer_.token() == JsonToken::kString &&
       ConsumesClosingQuote(tokenizer_.text(), type)) {
     tokenizer_.ContinueString();

@@ -145,6 +145,9 @@ class ScalarReader {
         (text[size] | 0x20) == 'e') {
       return nullptr;
     }
+    const bool needs_rounding = fraction_count > scale_;
+    // An overflow is audited even if no query reads the value.
+    if (Kind == ScalarKind::kDecimal && whole_count + needs_rounding > safe_digit_count_) return nullptr;
     if (elements_ == nullptr) return text + size;
     const bool is_short = whole_count + fraction_count < kMaxDigitRunSize;
     if constexpr (Kind == ScalarKind::kDouble) {
@@ -160,8 +163,7 @@ class ScalarReader {
       }
       Store(row, std::bit_cast<double>(std::bit_cast<uint64_t>(value) | uint64_t{is_negative} << 63));
     } else {
-      const bool needs_rounding = fraction_count > scale_;
-      if (!is_short || whole_count + needs_rounding > safe_digit_count_) return nullptr;
+      if (!is_short) return nullptr;
       uint64_t magnitude = ConvertDigitsAroundPoint(text, whole_count, fraction_count);
       if (needs_rounding) [[unlikely]] {
         const uint64_t divisor = kUint64PowersOfTen[fraction_count - scale_];

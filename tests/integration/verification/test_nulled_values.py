@@ -6,7 +6,6 @@ import pytest
 from event_jobs import FILE_SOURCE, read_audit, write_partitions
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, get_table_options, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 
 COLUMNS = "id INT, price DECIMAL(10, 2), sizes ARRAY<INT>"
@@ -57,7 +56,6 @@ def test_a_message_has_one_entry_for_its_key_and_value(kafka, driver, tmp_path):
     assert entries == [("nulled", 2), ("partial", 2), ("malformed", None)]
 
 
-@mark_known_bug(432)
 @pytest.mark.parametrize("format_name", ["json", "csv", "avro"])
 def test_a_decimal_that_overflows_is_listed_without_ignore_parse_errors(tmp_path, format_name):
     prices = [(1, 1), (1000, 1), (1, 1000), (1000, 1000)] * 50
