@@ -36,6 +36,8 @@ class PartCache final : public ObjectStore, public std::enable_shared_from_this<
   PartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes, PartReadAhead read_ahead)
       : store_(std::move(store)), max_bytes_(max_bytes), read_ahead_(std::move(read_ahead)) {}
 
+  const std::shared_ptr<ObjectStore>& store() const { return store_; }
+
   bool Create(const std::string& key, std::span<const std::string_view> parts) override {
     if (!store_->Create(key, parts)) return false;
     if (key.starts_with(kPartDirectory)) Insert({key, std::make_shared<const std::string>(Concatenate(parts))});
@@ -153,6 +155,11 @@ class PartCache final : public ObjectStore, public std::enable_shared_from_this<
 std::shared_ptr<ObjectStore> CreatePartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes,
                                              PartReadAhead read_ahead) {
   return std::make_shared<PartCache>(std::move(store), max_bytes, std::move(read_ahead));
+}
+
+std::shared_ptr<ObjectStore> GetUncachedStore(std::shared_ptr<ObjectStore> store) {
+  if (const auto* cache = dynamic_cast<const PartCache*>(store.get())) return cache->store();
+  return store;
 }
 
 }  // namespace lockstep

@@ -20,4 +20,7 @@ struct PartReadAhead {
 std::shared_ptr<ObjectStore> CreatePartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes,
                                              PartReadAhead read_ahead = {});
 
+// Returns the store behind a part cache, and any other store itself.
+std::shared_ptr<ObjectStore> GetUncachedStore(std::shared_ptr<ObjectStore> store);
+
 }  // namespace lockstep

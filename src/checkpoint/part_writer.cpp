@@ -20,14 +20,15 @@ constexpr size_t kMaxBytesBeforeRuns = size_t{256} << 10;
 }  // namespace
 
 PartWriter::PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
-                       size_t max_object_bytes, std::unique_ptr<UploadQueue> uploads, StoredState restored)
+                       size_t max_object_bytes, std::shared_ptr<StateCache> cache, StoredState restored,
+                       std::unique_ptr<UploadQueue> uploads)
     : store_(std::move(store)),
       job_id_(std::move(job_id)),
       shard_index_(shard_index),
       attempt_id_(attempt_id),
       max_object_bytes_(max_object_bytes),
       uploads_(std::move(uploads)),
-      state_appender_(store_, std::move(restored), max_object_bytes) {}
+      state_appender_(std::move(cache), std::move(restored), max_object_bytes) {}
 
 void PartWriter::WriteOutput(uint64_t checkpoint_id, OutputBuffers output) {
   AppendPieces(checkpoint_id, std::move(output.pieces));
@@ -44,8 +45,11 @@ SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output
   SavedPart part;
   // No restore reads the state of a job that has ended.
   if (snapshot.is_final) snapshot.shards.clear();
-  state_appender_.AppendShards(
-      snapshot.shards, [&](std::string bytes) { return AppendExtent(checkpoint_id, {&bytes, 1}); }, part.index);
+  const auto write_extent = [&](std::string bytes) {
+    proto::Extent extent = AppendExtent(checkpoint_id, {&bytes, 1});
+    return std::pair(std::move(extent), std::string_view(open_pieces_.back()));
+  };
+  state_appender_.AppendShards(snapshot.shards, write_extent, part.index);
   if (!output.runs.empty() && open_size_ > kMaxBytesBeforeRuns) FlushObject();
   AppendRuns(checkpoint_id, std::move(output.runs));
   for (auto& [destination, staged] : outputs_[checkpoint_id]) *part.index.add_outputs() = std::move(staged);

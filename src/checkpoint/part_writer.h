@@ -38,7 +38,8 @@ class PartWriter {
  public:
   // Without `uploads`, it writes one object at a time.
   PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
-             size_t max_object_bytes, std::unique_ptr<UploadQueue> uploads = nullptr, StoredState restored = {});
+             size_t max_object_bytes, std::shared_ptr<StateCache> cache, StoredState restored = {},
+             std::unique_ptr<UploadQueue> uploads = nullptr);
 
   // Starts to write output ahead of the snapshot of `checkpoint_id`.
   void WriteOutput(uint64_t checkpoint_id, OutputBuffers output);

@@ -31,21 +31,32 @@ std::set<std::string> StateAppender::ChooseCompactedKeys(const std::vector<Shard
                                 std::max<uint64_t>(full_object_bytes_, new_state_bytes_));
 }
 
+proto::Extent StateAppender::WriteBlock(std::string bytes, KeyGroupRange key_groups,
+                                        const ExtentWriter& write_extent) const {
+  auto [extent, appended_bytes] = write_extent(std::move(bytes));
+  cache_->AddWrittenBlock(extent, appended_bytes);
+  *extent.mutable_selection() = SelectAllRows(key_groups);
+  return extent;
+}
+
 proto::Extent StateAppender::CopyBlock(const proto::Extent& extent, size_t key_column_count,
                                        const ExtentWriter& write_extent) const {
   const KeyGroupRange key_groups = GetKeyGroups(extent.selection());
-  std::string bytes = ReadExtent(*store_, extent);
+  std::string bytes = cache_->ReadBlock(extent, key_groups);
   if (HasForeignRows(extent.selection())) bytes = FilterStateEntries(std::move(bytes), key_column_count, key_groups);
-  proto::Extent copy = write_extent(std::move(bytes));
-  *copy.mutable_selection() = SelectAllRows(key_groups);
-  return copy;
+  return WriteBlock(std::move(bytes), key_groups, write_extent);
 }
 
 void StateAppender::AppendShards(std::vector<ShardState<SnapshotBlock>>& shards, const ExtentWriter& write_extent,
                                  proto::PartIndex& index) {
+  std::set<StateCache::ExtentId> saved_extent_ids;
   for (const auto& [block_id, block] : stored_.blocks) {
-    if (block.object != nullptr) object_extents_[block.object.get()] = block.extent.object();
+    saved_extent_ids.insert(StateCache::GetExtentId(block.extent));
+    if (block.object == nullptr) continue;
+    saved_extent_ids.insert(StateCache::GetExtentId(object_extents_[block.object.get()] = block.extent.object()));
   }
+  // A checkpoint starts only after the previous one is saved, so no restore needs an earlier one.
+  cache_->RetainExtents(saved_extent_ids);
   compacted_keys_ = ChooseCompactedKeys(shards);
   new_state_bytes_ = 0;
   std::multimap<uint64_t, StoredBlock> blocks;
@@ -74,8 +85,8 @@ StoredBlock StateAppender::StoreBlock(const ShardState<SnapshotBlock>& shard, Sn
                                       const ExtentWriter& write_extent) {
   StoredBlock stored;
   if (block.serialize) {
-    stored = {write_extent(std::exchange(block.serialize, nullptr)()), std::move(block.object)};
-    *stored.extent.mutable_selection() = SelectAllRows(shard.key_groups);
+    stored = {WriteBlock(std::exchange(block.serialize, nullptr)(), shard.key_groups, write_extent),
+              std::move(block.object)};
     new_state_bytes_ += stored.extent.size();
   } else {
     stored = GetStoredBlock(block.block_id, shard.key_groups);
@@ -87,11 +98,12 @@ StoredBlock StateAppender::StoreBlock(const ShardState<SnapshotBlock>& shard, Sn
   }
   if (stored.object == nullptr) return stored;
   const auto [entry, is_new] = object_extents_.try_emplace(stored.object.get());
-  if (is_new) {
-    entry->second = write_extent(stored.object->ReadRange(0, stored.object->size()));
-    new_state_bytes_ += entry->second.size();
-  } else if (compacted_keys_.contains(entry->second.key())) {
-    entry->second = write_extent(ReadExtent(*store_, entry->second));
+  if (is_new) new_state_bytes_ += stored.object->size();
+  if (is_new || compacted_keys_.contains(entry->second.key())) {
+    std::string bytes = is_new ? stored.object->ReadRange(0, stored.object->size())
+                               : ReadExtent(cache_->uncached_store(), entry->second);
+    entry->second = write_extent(std::move(bytes)).first;
+    cache_->AddWrittenObject(entry->second, stored.object);
   }
   *stored.extent.mutable_object() = entry->second;
   return stored;

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "checkpoint/stored_state.h"
+#include "checkpoint/state_cache.h"
 #include "runtime/snapshot.h"
 
 namespace lockstep {
@@ -19,10 +19,11 @@ namespace lockstep {
 // restored checkpoint refers to.
 class StateAppender {
  public:
-  using ExtentWriter = std::function<proto::Extent(std::string bytes)>;
+  // The view of the appended bytes is valid until the next call.
+  using ExtentWriter = std::function<std::pair<proto::Extent, std::string_view>(std::string bytes)>;
 
-  StateAppender(std::shared_ptr<ObjectStore> store, StoredState restored, size_t full_object_bytes)
-      : store_(std::move(store)), full_object_bytes_(full_object_bytes), stored_(std::move(restored)) {}
+  StateAppender(std::shared_ptr<StateCache> cache, StoredState restored, size_t full_object_bytes)
+      : cache_(std::move(cache)), full_object_bytes_(full_object_bytes), stored_(std::move(restored)) {}
 
   // Adds `shards` to `index`, and releases their blocks.
   void AppendShards(std::vector<ShardState<SnapshotBlock>>& shards, const ExtentWriter& write_extent,
@@ -39,9 +40,10 @@ class StateAppender {
   const StoredBlock& GetStoredBlock(uint64_t block_id, KeyGroupRange key_groups) const;
   StoredBlock StoreBlock(const ShardState<SnapshotBlock>& shard, SnapshotBlock& block,
                          const ExtentWriter& write_extent);
+  proto::Extent WriteBlock(std::string bytes, KeyGroupRange key_groups, const ExtentWriter& write_extent) const;
   proto::Extent CopyBlock(const proto::Extent& extent, size_t key_column_count, const ExtentWriter& write_extent) const;
 
-  std::shared_ptr<ObjectStore> store_;
+  std::shared_ptr<StateCache> cache_;
   size_t full_object_bytes_;
   StoredState stored_;
   uint64_t new_state_bytes_ = 0;  // Of the last snapshot.

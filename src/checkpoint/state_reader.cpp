@@ -1,6 +1,7 @@
 #include "checkpoint/state_reader.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/stored_message.h"
@@ -10,9 +11,9 @@ namespace {
 
 class StateReader {
  public:
-  StateReader(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-              std::span<const KeyGroupRange> key_groups)
-      : store_(store), manifest_(manifest), key_groups_(key_groups) {}
+  StateReader(const std::shared_ptr<StateCache>& cache, const proto::Manifest& manifest,
+              std::span<const KeyGroupRange> key_groups, bool downloads_blocks)
+      : cache_(cache), manifest_(manifest), key_groups_(key_groups), downloads_blocks_(downloads_blocks) {}
 
   OpenedCheckpoint ReadIndexes() && {
     opened_.restored.checkpoint_id = manifest_.checkpoint_id();
@@ -21,7 +22,7 @@ class StateReader {
     const std::set<uint32_t> writer_indexes = ListWriters();
     for (const proto::PartReference& part : manifest_.parts()) {
       if (!writer_indexes.contains(part.shard_index())) continue;
-      const proto::PartIndex index = ReadPartIndex(*store_, part);
+      const proto::PartIndex index = ReadPartIndex(cache_->store(), part);
       for (const proto::Shard& shard : index.shards()) {
         if (IsNeeded(GetKeyGroups(shard))) AddShard(shard);
       }
@@ -62,7 +63,7 @@ class StateReader {
       if (!IsNeeded(GetKeyGroups(extent.selection()))) continue;
       const uint64_t block_id = kFirstRestoredBlockId + opened_.stored.blocks.size();
       const std::shared_ptr<const StateObject> object = extent.has_object() ? OpenObject(extent.object()) : nullptr;
-      state.blocks.push_back({.load = [store = store_, extent] { return ReadExtent(*store, extent); },
+      state.blocks.push_back({.load = CreateLoader(extent, shard.key_column_count()),
                               .object = object,
                               .key_groups = GetKeyGroups(extent.selection()),
                               .has_foreign_rows = HasForeignRows(extent.selection()),
@@ -72,9 +73,20 @@ class StateReader {
     opened_.restored.shards.push_back(std::move(state));
   }
 
+  std::function<std::string()> CreateLoader(const proto::Extent& extent, size_t key_column_count) const {
+    const KeyGroupRange selected = GetKeyGroups(extent.selection());
+    auto ranges = key_groups_ | std::views::filter(std::bind_front(&KeyGroupRange::Overlaps, selected));
+    const KeyGroupRange needed = selected.Intersect({ranges.front().begin, ranges.back().end});
+    if (downloads_blocks_) opened_.download->AddBlock(extent, needed, key_column_count);
+    return [cache = cache_, download = opened_.download, extent, needed] {
+      if (!cache->HasBlock(extent, needed)) download->WaitForObject(extent.key());
+      return cache->ReadBlock(extent, needed);
+    };
+  }
+
   std::shared_ptr<const StateObject> OpenObject(const proto::Extent& extent) {
-    std::shared_ptr<const StateObject>& object = objects_[{extent.key(), extent.offset(), extent.size()}];
-    if (object == nullptr) object = std::make_shared<StoredStateObject>(store_, extent);
+    std::shared_ptr<const StateObject>& object = objects_[StateCache::GetExtentId(extent)];
+    if (object == nullptr) object = cache_->OpenObject(extent);
     return object;
   }
 
@@ -94,18 +106,19 @@ class StateReader {
     }
   }
 
-  const std::shared_ptr<ObjectStore>& store_;
+  const std::shared_ptr<StateCache>& cache_;
   const proto::Manifest& manifest_;
   const std::span<const KeyGroupRange> key_groups_;
-  std::map<std::tuple<std::string, uint64_t, uint64_t>, std::shared_ptr<const StateObject>> objects_;
-  OpenedCheckpoint opened_;
+  const bool downloads_blocks_;
+  std::map<StateCache::ExtentId, std::shared_ptr<const StateObject>> objects_;
+  OpenedCheckpoint opened_{.download = std::make_shared<BlockDownload>(cache_)};
 };
 
 }  // namespace
 
-OpenedCheckpoint OpenCheckpoint(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-                                std::span<const KeyGroupRange> key_groups) {
-  return StateReader(store, manifest, key_groups).ReadIndexes();
+OpenedCheckpoint OpenCheckpoint(const std::shared_ptr<StateCache>& cache, const proto::Manifest& manifest,
+                                std::span<const KeyGroupRange> key_groups, bool downloads_blocks) {
+  return StateReader(cache, manifest, key_groups, downloads_blocks).ReadIndexes();
 }
 
 }  // namespace lockstep

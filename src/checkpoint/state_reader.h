@@ -3,7 +3,7 @@
 #include <memory>
 #include <span>
 
-#include "checkpoint/stored_state.h"
+#include "checkpoint/block_download.h"
 #include "runtime/snapshot.h"
 
 namespace lockstep {
@@ -12,11 +12,12 @@ namespace lockstep {
 struct OpenedCheckpoint {
   RestoredState restored;
   StoredState stored;
+  std::shared_ptr<BlockDownload> download;  // Not started yet. The loaders of the blocks also own it.
 };
 
-// Reads the indexes of the parts that overlap `key_groups`. Blocks are read when their loaders are called. Blocks, and
-// throws JobError for a missing or corrupt object.
-OpenedCheckpoint OpenCheckpoint(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
-                                std::span<const KeyGroupRange> key_groups);
+// Reads the indexes of the parts that overlap the ascending `key_groups`. Blocks are read when their loaders are
+// called. Blocks, and throws JobError for a missing or corrupt object.
+OpenedCheckpoint OpenCheckpoint(const std::shared_ptr<StateCache>& cache, const proto::Manifest& manifest,
+                                std::span<const KeyGroupRange> key_groups, bool downloads_blocks = false);
 
 }  // namespace lockstep

@@ -63,11 +63,15 @@ std::string ReadExtent(ObjectStore& store, const proto::Extent& extent) {
   if (extent.size() == 0) return {};
   std::optional<std::string> bytes = store.ReadRange(extent.key(), extent.offset(), extent.size());
   if (!bytes) ThrowMissingObject(extent.key());
-  if (ComputeChecksum(*bytes) != extent.checksum()) {
+  VerifyExtent(extent, *bytes);
+  return std::move(*bytes);
+}
+
+void VerifyExtent(const proto::Extent& extent, std::string_view bytes) {
+  if (ComputeChecksum(bytes) != extent.checksum()) {
     throw JobError("store object '{}' is corrupt: the {} bytes at offset {} do not match their checksum", extent.key(),
                    extent.size(), extent.offset());
   }
-  return std::move(*bytes);
 }
 
 }  // namespace lockstep

@@ -36,6 +36,7 @@ bool ReadStoredMessage(ObjectStore& store, const std::string& key, google::proto
 // Throws JobError if the object is missing or the checksum differs.
 std::string ReadExtent(ObjectStore& store, const proto::Extent& extent);
 
+void VerifyExtent(const proto::Extent& extent, std::string_view bytes);
 [[noreturn]] void ThrowMissingObject(const std::string& key);
 
 }  // namespace lockstep

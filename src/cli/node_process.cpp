@@ -31,6 +31,8 @@ constexpr size_t kMemoryShareDivisor = 2;
 constexpr size_t kMemoryPerThread = size_t{32} << 20;
 constexpr size_t kDecompressorShareDivisor = 32;
 constexpr size_t kPartCacheShareDivisor = 32;
+// Of the memory limit. Stored blocks take less than half the memory of their tables.
+constexpr size_t kStateCacheShareDivisor = 4;
 constexpr int kSignalStatusBase = 128;
 constexpr Duration kParentSignalTimeout = std::chrono::seconds(2);
 
@@ -186,6 +188,12 @@ void RunNode(NodeConfiguration configuration) {
   SetProcessBufferManager(std::make_shared<BufferManager>(MemoryBudget(memory_limit).state,
                                                           CreateFileSpillDevice(configuration.spill_directory)));
   configuration.node.has_read_only_spill_directory = IsOnReadOnlyFileSystem(configuration.spill_directory);
+  if (!configuration.node.has_read_only_spill_directory) {
+    configuration.node.state_cache = {
+        .file = std::make_shared<StateCacheFile>(CreateFileSpillDevice(configuration.spill_directory),
+                                                 memory_limit / kStateCacheShareDivisor),
+        .copies_all_blocks = configuration.node.has_s3_store};
+  }
   configuration.node.engine.buffer_manager = GetProcessBufferManager();
   StartResidentMemoryControl(memory_limit, configuration.spill_directory);
   DecompressorCache::GetProcessCache().SetMaxByteSize(memory_limit / kDecompressorShareDivisor);

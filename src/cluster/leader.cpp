@@ -16,7 +16,8 @@ constexpr int kJoinPauseTicks = CountTicks(750);
 constexpr int kMaxJoinWaitTicks = CountTicks(2000);
 // A join restarts the jobs, so it waits for at most this long while they recover from a failure.
 constexpr int kMaxRecoveryTicks = CountTicks(10'000);
-constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
+// A leaving node exits after 15 s in any case, and the jobs need a checkpoint before that.
+constexpr Duration kMaxLeavePreloadTime = std::chrono::seconds(7);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
 // Beyond this many joining nodes, further ones join through them.
@@ -40,7 +41,7 @@ Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, st
           context, std::move(entry), [this] { host_.EndTerm(std::nullopt); },
           [this](const proto::Failure& failure) { host_.EndTerm(failure); }),
       membership_(context.environment, PrependLeader(context.member, std::move(followers))),
-      rescale_scope_(context.executor),
+      replacement_scope_(context.executor),
       scope_(context.executor) {
   const uint64_t next_id = log_.entry().last_issued_id() + 1;
   for (const proto::JobRecord& record : log_.entry().jobs()) {
@@ -100,6 +101,7 @@ void Leader::HandleReport(const proto::Report& report) {
   } else if (report.has_leave_request()) {
     membership_.AddLeaving(node_id);
     RescaleAfterCheckpoint();
+    if (planned_change_) planned_change_->LimitPreloadTime(report.is_in_standby() ? Duration{} : kMaxLeavePreloadTime);
   } else if (report.has_immediate_leave_request()) {
     membership_.AddLeaving(node_id);
     RecordLostNode(view_->members(static_cast<int>(report.node_index())), report.standby_reason());
@@ -194,6 +196,7 @@ void Leader::HandleTick() {
     spdlog::warn("giving up leadership: the store does not complete its writes");
     return host_.EndTerm(std::nullopt);
   }
+  if (planned_change_) planned_change_->HandleTick();
   recovery_tick_count_ = std::max(recovery_tick_count_ - 1, 0);
   const bool is_recovering = recovery_tick_count_ > 0 &&
                              std::ranges::any_of(jobs_, [](const auto& item) { return item.second->IsRecovering(); });
@@ -205,23 +208,24 @@ void Leader::HandleTick() {
 }
 
 void Leader::RescaleAfterCheckpoint() {
-  if (is_changing_view_ || std::exchange(is_rescaling_, true)) return;
-  auto remaining_count = std::make_shared<size_t>(jobs_.size() + 1);
-  const Task count_checkpoint = rescale_scope_.Guard([=, this] {
-    if (--*remaining_count > 0) return;
-    SuspendJobs(true);
-    Rescale(/*is_planned=*/true);
-  });
-  for (auto& [name, job] : jobs_) job->RequestCheckpoint(count_checkpoint);
-  rescale_scope_.Post(count_checkpoint);
-  rescale_scope_.PostDelayed(kRescaleCheckpointTimeout, [this] { Rescale(/*is_planned=*/false); });
+  if (is_changing_view_ || planned_change_) return;
+  const auto on_ready = [this](bool is_saved) {
+    if (is_saved) SuspendJobs(/*is_planned=*/true);
+    Rescale(/*is_planned=*/is_saved);
+  };
+  planned_change_.emplace(context_, membership_, jobs_,
+                          PlannedChange::Callbacks{std::bind_front(&LeaderHost::SendPreloadRequest, &host_), on_ready});
+}
+
+void Leader::HandlePreloadProgress(uint64_t node_id, const proto::PreloadProgress& progress) {
+  if (planned_change_) planned_change_->HandleProgress(node_id, progress);
 }
 
 void Leader::Rescale(bool is_planned) { membership_.IsLeaderLeaving() ? Resign() : ChangeView(is_planned); }
 
 void Leader::SuspendJobs(bool is_planned) {
-  rescale_scope_.Reset();
-  is_rescaling_ = false;
+  replacement_scope_.Reset();
+  planned_change_.reset();
   if (!is_planned) recovery_tick_count_ = kMaxRecoveryTicks;
   for (auto& [name, job] : jobs_) job->Suspend(is_planned);
 }
@@ -230,7 +234,7 @@ void Leader::WaitForReplacement() {
   if (std::exchange(is_changing_view_, true)) return;
   SuspendJobs(false);
   awaits_replacement_ = true;
-  rescale_scope_.PostDelayed(kReplacementTimeout, [this] { PersistView(); });
+  replacement_scope_.PostDelayed(kReplacementTimeout, [this] { PersistView(); });
 }
 
 void Leader::ChangeView(bool is_planned) {
@@ -240,7 +244,7 @@ void Leader::ChangeView(bool is_planned) {
 }
 
 void Leader::PersistView() {
-  rescale_scope_.Reset();
+  replacement_scope_.Reset();
   awaits_replacement_ = false;
   log_.Persist(scope_.Guard([this, view_id = log_.IssueId()] { AnnounceView(view_id); }));
 }

@@ -12,6 +12,7 @@
 #include "cluster/jobs/job_admission.h"
 #include "cluster/jobs/job_coordinator.h"
 #include "cluster/jobs/job_monitor.h"
+#include "cluster/jobs/planned_change.h"
 #include "cluster/membership/membership.h"
 
 namespace lockstep {
@@ -23,6 +24,7 @@ class LeaderHost {
 
   virtual void AnnounceView(const proto::View& view) = 0;
   virtual void SendCommand(const proto::Command& command) = 0;
+  virtual void SendPreloadRequest(const proto::Member& member, const proto::PreloadRequest& request) = 0;
   virtual void HandleJobEnded(const proto::JobRecord& record) = 0;
 
   // Returns the plan with which this node ran the attempt that `record` names, or nullptr if it did not run it.
@@ -50,6 +52,7 @@ class Leader {
   void HandleReport(const proto::Report& report);
   void HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed);
   void HandleMetrics(const proto::SubtreeMetrics& metrics);
+  void HandlePreloadProgress(uint64_t node_id, const proto::PreloadProgress& progress);
   void HandleTick();
 
   // Lists the node in the status, until it rejoins or for an hour.
@@ -95,17 +98,17 @@ class Leader {
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
   std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.
   std::map<std::string, JobMonitor> monitors_;                   // By job name.
+  std::optional<PlannedChange> planned_change_;
   EndedJobCollector collector_{context_};
   std::set<std::string> admitting_names_;
   std::shared_ptr<JobIdReservations> reservations_ = std::make_shared<JobIdReservations>();
   bool is_changing_view_ = false;
   bool awaits_replacement_ = false;
-  bool is_rescaling_ = false;
   bool is_resigning_ = false;
   int recovery_tick_count_ = 0;  // Counts down after a failure.
   int tick_count_since_join_ = 0;
   int waiting_tick_count_ = 0;  // For more nodes to join.
-  TaskScope rescale_scope_;
+  TaskScope replacement_scope_;
   TaskScope scope_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/part_cache.h"
 #include "checkpoint/retrying_store.h"
 #include "cluster/jobs/attempt_metrics.h"
 
@@ -38,7 +39,8 @@ Node::Node(const NodeOptions& options, Environment& environment, Transport& tran
                std::make_shared<SerialExecutor>(environment),
                upload_monitor_,
                std::move(plan_provider),
-               std::mt19937_64(seed)},
+               std::mt19937_64(seed),
+               CreateRetryingStore(GetUncachedStore(store), environment)},
       on_exit_(std::move(on_exit)),
       links_(transport),
       election_(context_, {[this](const proto::LogEntry& entry) { return HandleLogEntry(entry); },
@@ -124,6 +126,14 @@ void Node::HandleMessage(const Endpoint& sender, const proto::ControlMessage& me
     HandleJoin(sender, message);
   } else if (message.has_bandwidth_probe()) {
     network_monitor_.HandleProbe(sender, message.bandwidth_probe());
+  } else if (message.has_preload_request()) {
+    preloader_.HandleRequest(message.preload_request(), [this, sender](const proto::PreloadProgress& progress) {
+      proto::ControlMessage response;
+      *response.mutable_preload_progress() = progress;
+      SendMessage(sender, response);
+    });
+  } else if (message.has_preload_progress()) {
+    if (leader_ != nullptr) leader_->HandlePreloadProgress(sender.node_id, message.preload_progress());
   } else if (message.has_view()) {
     InstallView(message.view());
   } else if (channel_ != nullptr && message.view_id() == last_view_.view_id()) {
@@ -237,6 +247,7 @@ void Node::SendRequests() {
     report.set_standby_reason(standby_.reason());
   } else if (is_leaving_ || standby_.is_active()) {
     report.mutable_leave_request();
+    report.set_is_in_standby(standby_.is_active());
   } else {
     return;
   }
@@ -384,6 +395,17 @@ void Node::SendCommand(const proto::Command& command) {
   }
   speed_monitor_.HandleCommand(command);
   attempts_.HandleCommand(*channel_, command);
+}
+
+void Node::SendPreloadRequest(const proto::Member& member, const proto::PreloadRequest& request) {
+  proto::ControlMessage message;
+  *message.mutable_preload_request() = request;
+  SendMessage(GetEndpoint(member), message);
+}
+
+void Node::SendMessage(const Endpoint& receiver, const proto::ControlMessage& message) {
+  if (receiver.node_id != context_.member.node_id()) return links_.SendControl(receiver, message);
+  scope_.Post([=, this] { HandleMessage(receiver, message); });
 }
 
 void Node::HandleUnreachablePeer(uint64_t node_id, bool is_timeout) {

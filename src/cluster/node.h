@@ -12,6 +12,7 @@
 #include "cluster/health/store_probe.h"
 #include "cluster/health/upload_prober.h"
 #include "cluster/jobs/attempt_table.h"
+#include "cluster/jobs/state_preloader.h"
 #include "cluster/leader.h"
 #include "cluster/membership/election.h"
 #include "cluster/transport/peer_links.h"
@@ -61,11 +62,13 @@ class Node final : private TransportListener, private LeaderHost {
   void OnLinkFailure(uint64_t node_id) override;
   void AnnounceView(const proto::View& view) override;
   void SendCommand(const proto::Command& command) override;
+  void SendPreloadRequest(const proto::Member& member, const proto::PreloadRequest& request) override;
   void HandleJobEnded(const proto::JobRecord& record) override;
   std::shared_ptr<const PhysicalPlan> FindPlan(const proto::JobRecord& record) const override;
   void EndTerm(std::optional<proto::Failure> failure) override;
 
   void RunLeaderTask(const LeaderTask& task, int remaining_tick_count);
+  void SendMessage(const Endpoint& receiver, const proto::ControlMessage& message);  // Also to this node.
   void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleViewMessage(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleJoin(const Endpoint& sender, const proto::ControlMessage& message);
@@ -98,6 +101,7 @@ class Node final : private TransportListener, private LeaderHost {
   SpeedMonitor speed_monitor_;
   std::unique_ptr<ViewChannel> channel_;  // nullptr while the node has no view.
   AttemptTable attempts_;
+  StatePreloader preloader_{context_, attempts_};
   std::unique_ptr<Leader> leader_;
   ConnectivityMonitor connectivity_monitor_;
   UploadProber upload_prober_;

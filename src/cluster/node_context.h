@@ -8,6 +8,7 @@
 #include <random>
 #include <string>
 
+#include "checkpoint/state_cache.h"
 #include "cluster/task_scope.h"
 #include "common/server_monitor.h"
 #include "runtime/engine.h"
@@ -59,6 +60,8 @@ struct NodeOptions {
   size_t max_part_object_bytes = size_t{8} << 20;
   size_t bytes_per_writer = size_t{16} << 20;      // Of one checkpoint's output for a sink with partitions.
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
+  StateCacheOptions state_cache;
+  size_t min_preloaded_bytes = size_t{64} << 20;  // A job with less stored state restores it quickly anyway.
 };
 
 // What the components of one node share. Use it on the executor only.
@@ -70,6 +73,7 @@ struct NodeContext {
   std::shared_ptr<ObjectStore> store;
   PlanProvider plan_provider;
   std::mt19937_64 random;
+  std::shared_ptr<ObjectStore> uncached_store = store;  // See GetUncachedStore.
 };
 
 }  // namespace lockstep

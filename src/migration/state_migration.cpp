@@ -38,7 +38,7 @@ ShardState<RestoredBlock> ConvertShard(ShardState<RestoredBlock> shard, const Op
 
 }  // namespace
 
-void AddMigratedStates(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
+void AddMigratedStates(const std::shared_ptr<StateCache>& cache, const proto::Manifest& manifest,
                        const PhysicalPlan& plan, RestoredState& state) {
   std::map<std::string, std::map<std::string_view, const OperatorStep*>> steps_by_former_id;  // Then by base state id.
   for (const PhysicalNode& node : plan.nodes) {
@@ -50,7 +50,7 @@ void AddMigratedStates(const std::shared_ptr<ObjectStore>& store, const proto::M
     const auto is_migrated = [&](const auto& shard) { return steps.contains(GetBaseStateId(shard.state_id)); };
     if (std::ranges::any_of(state.shards, is_migrated)) continue;
     const RestoredState former_state =
-        OpenCheckpoint(store, manifest, std::array{GetSingleKeyGroup(former_id)}).restored;
+        OpenCheckpoint(cache, manifest, std::array{GetSingleKeyGroup(former_id)}).restored;
     for (const ShardState<RestoredBlock>& shard : former_state.shards) {
       if (shard.state_id != former_id) continue;
       for (const auto& [state_id, step] : steps) state.shards.push_back(ConvertShard(shard, *step));

@@ -3,13 +3,14 @@
 #include <memory>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/state_cache.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {
 
 // Adds to a node's `state` that of the operators for which the checkpoint only has an OperatorStep::former_state.
 // Blocks.
-void AddMigratedStates(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
+void AddMigratedStates(const std::shared_ptr<StateCache>& cache, const proto::Manifest& manifest,
                        const PhysicalPlan& plan, RestoredState& state);
 
 }  // namespace lockstep

@@ -1,6 +1,9 @@
 #include "runtime/engine.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <atomic>
 #include <optional>
 
 #include "runtime/cut_coordinator.h"
@@ -42,17 +45,19 @@ class EpochProtocol {
     const auto shard_tasks = std::make_shared<const std::vector<Task>>(executor_.CreateOperators(state));
     const int task_count = state->shards.empty() ? 1 : options_.parallelism;
     restoring_task_count_ = task_count + 1;
+    const auto next_index = std::make_shared<std::atomic<size_t>>(0);
     for (int task_index = 0; task_index < task_count; ++task_index) {
-      scheduler_.ScheduleBlocking([this, shard_tasks, task_index, task_count]() -> Task {
-        for (size_t index = task_index; index < shard_tasks->size(); index += task_count) (*shard_tasks)[index]();
-        return [this] { --restoring_task_count_; };
+      scheduler_.ScheduleBlocking([this, shard_tasks, next_index]() -> Task {
+        for (size_t index = (*next_index)++; index < shard_tasks->size(); index = (*next_index)++)
+          (*shard_tasks)[index]();
+        return [this] { FinishRestoreTask(); };
       });
     }
     scheduler_.ScheduleBlocking([this, state]() -> Task {
       OpenPipelines(state->partitions);
       return [this] {
         are_pipelines_open_ = true;
-        --restoring_task_count_;
+        FinishRestoreTask();
       };
     });
   }
@@ -125,6 +130,10 @@ class EpochProtocol {
   }
 
  private:
+  void FinishRestoreTask() {
+    if (--restoring_task_count_ == 0) spdlog::debug("the engine has restored its state and opened its partitions");
+  }
+
   std::vector<int> CountPartitions(const PhysicalPlan& plan) const {
     std::vector<int> partition_counts(plan.logical_plan.tables.size());
     for (const auto& [table_index, partitions] : assignment_.partitions) {

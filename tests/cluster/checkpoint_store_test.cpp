@@ -12,6 +12,7 @@
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
+#include "runtime/virtual_time_environment.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -25,6 +26,9 @@ class CheckpointStoreTest : public testing::Test {
 
   std::filesystem::path directory = std::filesystem::path(testing::TempDir()) / GenerateUniqueName();
   std::shared_ptr<ObjectStore> store = OpenObjectStore(directory);
+  VirtualTimeEnvironment environment;
+  const std::shared_ptr<StateCache> cache =
+      std::make_shared<StateCache>(store, store, environment, StateCacheOptions{});
 };
 
 proto::LogEntry MakeEntry(uint64_t sequence, uint64_t writer_id) {
@@ -70,7 +74,7 @@ TEST(StoredMessageTest, DetectsEveryFlippedBitAndTruncation) {
 }
 
 TEST_F(CheckpointStoreTest, ReusedBlocksSurviveCollection) {
-  PartWriter writer(store, kJobId, 0, 1, 100);
+  PartWriter writer(store, kJobId, 0, 1, 100, cache);
   NodeSnapshot first = MakeSnapshot(1, {{1, std::string(1000, 'a')}, {2, std::string(1000, 'b')}});
   writer.WriteSnapshot(first, {});
   NodeSnapshot second = MakeSnapshot(2, {{2, ""}, {3, "c"}});
@@ -82,8 +86,8 @@ TEST_F(CheckpointStoreTest, ReusedBlocksSurviveCollection) {
 
   proto::Manifest manifest;
   *manifest.add_parts() = part.reference;
-  EXPECT_TRUE(OpenCheckpoint(store, manifest, {{{200, 300}}}).restored.shards.empty());
-  const RestoredState state = OpenCheckpoint(store, manifest, {{{199, 300}}}).restored;
+  EXPECT_TRUE(OpenCheckpoint(cache, manifest, {{{200, 300}}}).restored.shards.empty());
+  const RestoredState state = OpenCheckpoint(cache, manifest, {{{199, 300}}}).restored;
   ASSERT_EQ(state.shards.size(), 1U);
   ASSERT_EQ(state.shards[0].blocks.size(), 2U);
   EXPECT_EQ(state.shards[0].blocks[0].load(), std::string(1000, 'b'));
@@ -109,8 +113,8 @@ TEST_F(CheckpointStoreTest, AuditRecordsAreReadOnceUntilTheyExpire) {
     return text;
   };
   NodeSnapshot snapshot = MakeSnapshot(1, {});
-  const SavedPart part =
-      PartWriter(store, kJobId, 0, 1, 100).WriteSnapshot(snapshot, {.pieces = {{kAuditDestination, {"late\n"}}}});
+  const SavedPart part = PartWriter(store, kJobId, 0, 1, 100, cache)
+                             .WriteSnapshot(snapshot, {.pieces = {{kAuditDestination, {"late\n"}}}});
   manifest.set_checkpoint_id(1);
   manifest.add_pending()->set_checkpoint_id(1);
   *manifest.mutable_pending(0)->add_parts() = part.reference;

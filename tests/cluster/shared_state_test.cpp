@@ -10,6 +10,7 @@
 #include "checkpoint/store_layout.h"
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/spill/block_entry.h"
+#include "runtime/virtual_time_environment.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -54,19 +55,21 @@ class SharedStateTest : public testing::Test {
 
   std::vector<RestoredBlock> StartAttempt(KeyGroupRange key_groups) {
     key_groups_ = key_groups;
-    OpenedCheckpoint opened = OpenCheckpoint(store_, manifest_, {&key_groups, 1});
-    writer_ = PartWriter(store_, kJobId, 0, ++attempt_id_, kObjectBytes, nullptr, std::move(opened.stored));
+    OpenedCheckpoint opened = OpenCheckpoint(cache_, manifest_, {&key_groups, 1}, /*downloads_blocks=*/true);
+    writer_ = PartWriter(store_, kJobId, 0, ++attempt_id_, kObjectBytes, cache_, std::move(opened.stored));
     return opened.restored.shards.at(0).blocks;
   }
 
   const std::filesystem::path directory_ = std::filesystem::path(testing::TempDir()) / GenerateUniqueName();
   const std::shared_ptr<ObjectStore> store_ = OpenObjectStore(directory_);
+  VirtualTimeEnvironment environment_;
+  std::shared_ptr<StateCache> cache_ = std::make_shared<StateCache>(store_, store_, environment_, StateCacheOptions{});
   uint64_t attempt_id_ = 1;
   uint64_t checkpoint_id_ = 0;
   size_t object_count_ = 0;
   KeyGroupRange key_groups_;
   proto::Manifest manifest_;
-  PartWriter writer_{store_, kJobId, 0, attempt_id_, kObjectBytes};
+  PartWriter writer_{store_, kJobId, 0, attempt_id_, kObjectBytes, cache_};
 };
 
 TEST_F(SharedStateTest, GrowingStateIsCopiedFewTimesAndNeverAtOnce) {

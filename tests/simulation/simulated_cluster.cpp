@@ -54,6 +54,12 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   if (scheduler_.DrawChance(0.3)) options.max_part_object_bytes = scheduler_.DrawInteger(256, 8192);
   if (scheduler_.DrawChance(0.3)) options.max_unpublished_bytes = 0;
   options.bytes_per_writer = scheduler_.DrawChoice<size_t>({1, 512, 4096, options.bytes_per_writer});
+  if (scheduler_.DrawChance(0.8)) {
+    options.state_cache = {std::make_shared<StateCacheFile>(CreateSimulatedSpillDevice(scheduler_, spill_faults_),
+                                                            scheduler_.DrawChoice<uint64_t>({1 << 20, 1 << 20, 1024})),
+                           /*copies_all_blocks=*/scheduler_.DrawChance(0.7)};
+  }
+  if (scheduler_.DrawChance(0.7)) options.min_preloaded_bytes = 0;
   return options;
 }
 

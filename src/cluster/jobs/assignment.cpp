@@ -83,6 +83,37 @@ std::vector<int> MapNodeIndexes(const proto::Placement& previous, const proto::P
   return node_indexes;
 }
 
+// While any owner remains, the result does not depend on the order of the nodes. So it is as predicted for a preload,
+// although another node may have become the leader.
+void AddKeyGroupRanges(const proto::Placement& previous, const std::vector<int>& new_node_indexes,
+                       const std::vector<double>& node_weights, proto::Placement& placement) {
+  std::vector<int> order = new_node_indexes;
+  std::erase(order, kLostNode);
+  const auto remaining_count = std::ssize(order);
+  for (int node_index = 0; node_index < placement.node_ids_size(); ++node_index) {
+    if (std::ranges::count(new_node_indexes, node_index) == 0) order.push_back(node_index);
+  }
+  if (remaining_count != 0) {
+    std::ranges::sort(order.begin() + remaining_count, order.end(), {},
+                      [&](int index) { return placement.node_ids(index); });
+  }
+  std::vector<double> ordered_weights(order.size());
+  std::ranges::transform(order, ordered_weights.begin(), [&](int index) { return node_weights[index]; });
+
+  std::vector<KeyGroupMap::Entry> entries;
+  if (remaining_count != 0) entries = DecodeKeyGroupMap(previous).entries();
+  for (KeyGroupMap::Entry& entry : entries) {
+    const auto position = std::ranges::find(order, new_node_indexes.at(entry.node_index));
+    entry.node_index = position == order.end() ? kLostNode : static_cast<int>(position - order.begin());
+  }
+  const KeyGroupMap key_groups = PlaceKeyGroups(entries, ordered_weights);
+  for (const KeyGroupMap::Entry& entry : key_groups.entries()) {
+    proto::Placement::Range& range = *placement.add_ranges();
+    range.set_key_group_end(entry.key_groups.end);
+    range.set_node_index(order[entry.node_index]);
+  }
+}
+
 }  // namespace
 
 std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weights,
@@ -109,15 +140,7 @@ proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest
   const proto::Placement& previous = manifest.placement();
   const std::vector<int> new_node_indexes = MapNodeIndexes(previous, placement);
 
-  std::vector<KeyGroupMap::Entry> entries;
-  if (manifest.has_placement()) entries = DecodeKeyGroupMap(previous).entries();
-  for (KeyGroupMap::Entry& entry : entries) entry.node_index = new_node_indexes.at(entry.node_index);
-  const KeyGroupMap key_groups = PlaceKeyGroups(entries, node_weights);
-  for (const KeyGroupMap::Entry& entry : key_groups.entries()) {
-    proto::Placement::Range& range = *placement.add_ranges();
-    range.set_key_group_end(entry.key_groups.end);
-    range.set_node_index(entry.node_index);
-  }
+  AddKeyGroupRanges(previous, new_node_indexes, node_weights, placement);
 
   std::vector<double> node_loads(node_weights.size());
   for (const proto::TablePartitions& table : manifest.tables()) {
@@ -134,6 +157,20 @@ proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest
     assigned.mutable_node_indexes()->Add(node_indexes.begin(), node_indexes.end());
   }
   return placement;
+}
+
+std::set<int> ListReceivingNodes(const proto::Placement& previous, const proto::Placement& next) {
+  const KeyGroupMap previous_map = DecodeKeyGroupMap(previous);
+  const KeyGroupMap next_map = DecodeKeyGroupMap(next);
+  std::set<int> node_indexes;
+  for (const KeyGroupMap* map : {&previous_map, &next_map}) {
+    for (const KeyGroupMap::Entry& entry : map->entries()) {
+      const int owner = next_map.FindOwner(entry.key_groups.begin);
+      if (next.node_ids(owner) != previous.node_ids(previous_map.FindOwner(entry.key_groups.begin)))
+        node_indexes.insert(owner);
+    }
+  }
+  return node_indexes;
 }
 
 Assignment DecodeAssignment(const proto::Placement& placement, const proto::Manifest& manifest) {

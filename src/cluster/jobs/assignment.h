@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/control.pb.h"
@@ -17,6 +18,9 @@ std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weig
 // Adapts the placement of `manifest` to `members`. Unbounded partitions are weighted by the rows that they have had.
 proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                  const google::protobuf::RepeatedPtrField<proto::Member>& members);
+
+// Returns the indexes in `next` of the nodes that gain key groups.
+std::set<int> ListReceivingNodes(const proto::Placement& previous, const proto::Placement& next);
 
 Assignment DecodeAssignment(const proto::Placement& placement, const proto::Manifest& manifest);
 

@@ -141,10 +141,11 @@ void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part
 
 void AttemptCoordinator::ConfirmPartitions() {
   std::vector<proto::PartSaved> parts;
-  written_bytes_ = 0;
+  written_bytes_ = stored_state_bytes_ = 0;
   borrowed_key_hashes_.clear();
   for (const auto& [node_index, part] : parts_) {
     written_bytes_ += part.written_bytes();
+    stored_state_bytes_ += part.stored_state_bytes();
     borrowed_key_hashes_.insert(part.borrowed_key_hashes().begin(), part.borrowed_key_hashes().end());
     parts.push_back(part);  // A retry after a failed listing needs `parts_` again.
   }

@@ -44,6 +44,8 @@ class AttemptCoordinator {
                      CommandSender send_command, Callbacks callbacks);
 
   uint64_t attempt_id() const { return attempt_id_; }
+  uint64_t stored_state_bytes() const { return stored_state_bytes_; }  // 0 before its first checkpoint.
+  uint64_t transferred_state_bytes() const { return metrics_.transferred_state_bytes(); }
   uint64_t GetPublishedCheckpointId() const { return tracker_.GetReleasedCheckpointId(); }
 
   // Whether the attempt is restored, and may not have saved the results that were due at the restore yet.
@@ -109,6 +111,7 @@ class AttemptCoordinator {
   Duration next_position_time_ = Duration::min();
   Duration next_position_deletion_time_ = Duration::min();
   uint64_t written_bytes_ = 0;
+  uint64_t stored_state_bytes_ = 0;
   std::set<uint64_t> borrowed_key_hashes_;  // Of the checkpoint that is being saved.
   CheckpointTiming last_checkpoint_;
 

@@ -72,6 +72,7 @@ proto::AttemptMetrics EncodeMetrics(const EngineMetrics& metrics) {
 
 void MergeMetrics(const proto::AttemptMetrics& metrics, proto::AttemptMetrics& total) {
   total.set_input_row_count(total.input_row_count() + metrics.input_row_count());
+  total.set_transferred_state_bytes(total.transferred_state_bytes() + metrics.transferred_state_bytes());
   total.set_input_byte_count(total.input_byte_count() + metrics.input_byte_count());
   total.set_unread_byte_count(total.unread_byte_count() + metrics.unread_byte_count());
   total.set_unread_record_count(total.unread_record_count() + metrics.unread_record_count());

@@ -80,18 +80,21 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
 }  // namespace
 
 AttemptRunner::AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start,
-                             CompiledPlan previous_plan, FailureHandler on_failure)
+                             CompiledPlan previous_plan, std::shared_ptr<StateCache> state_cache,
+                             FailureHandler on_failure)
     : context_(context),
       channel_(channel),
       start_(std::move(start)),
       compiled_plan_(std::move(previous_plan)),
+      state_cache_(std::move(state_cache)),
       on_failure_(std::move(on_failure)),
       scope_(context.executor) {}
 
 void AttemptRunner::Start() {
   scope_.RunBlocking(
-      [store = context_.store, plan_provider = context_.plan_provider, start = start_, previous_plan = compiled_plan_,
-       node_index = channel_.node_index(), node_count = channel_.node_count(), address = context_.member.address()] {
+      [store = context_.store, cache = state_cache_, plan_provider = context_.plan_provider, start = start_,
+       previous_plan = compiled_plan_, node_index = channel_.node_index(), node_count = channel_.node_count(),
+       address = context_.member.address()] {
         Restoration restoration{previous_plan};
         std::string manifest_bytes;
         AppendDecompressed(Codec::kZstd, start.manifest(), INT32_MAX, manifest_bytes);
@@ -109,8 +112,9 @@ void AttemptRunner::Start() {
         restoration.assignment = DecodeAssignment(start.placement(), manifest);
         restoration.assignment.separate_scopes =
             ChooseSeparateScopes(*store, *restoration.compiled_plan.plan, manifest);
-        restoration.state = OpenCheckpoint(store, manifest, restoration.assignment.key_groups.ListRanges(node_index));
-        AddMigratedStates(store, manifest, *restoration.compiled_plan.plan, restoration.state.restored);
+        restoration.state = OpenCheckpoint(cache, manifest, restoration.assignment.key_groups.ListRanges(node_index),
+                                           cache->copies_all_blocks());
+        AddMigratedStates(cache, manifest, *restoration.compiled_plan.plan, restoration.state.restored);
         restoration.ReadUnpublishedParts(*store, node_index, node_count);
         return restoration;
       },
@@ -159,9 +163,10 @@ void AttemptRunner::Launch(Restoration restoration) {
 }
 
 void AttemptRunner::LaunchEngine(Restoration& restoration) {
+  restoration.state.download->Start(GetMemoryLimit());
   stager_.emplace(
       context_, compiled_plan_.plan, start_.job(), channel_.node_index(), channel_.node_count(), GetMemoryLimit(),
-      std::move(restoration.state.stored),
+      state_cache_, std::move(restoration.state.stored),
       PartStager::Callbacks{
           [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
           [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
@@ -237,6 +242,7 @@ void AttemptRunner::ReportFirstOutput() {
 
 proto::AttemptMetrics AttemptRunner::GetMetrics() const {
   proto::AttemptMetrics metrics = engine_ != nullptr ? EncodeMetrics(engine_->GetMetrics()) : proto::AttemptMetrics();
+  metrics.set_transferred_state_bytes(state_cache_->transferred_bytes());
   if (publisher_) publisher_->AddMetrics(metrics);
   return metrics;
 }

@@ -30,7 +30,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
  public:
   // `previous_plan` saves a compilation if the job has not changed. `on_failure` gets the failure that is reported.
   AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start, CompiledPlan previous_plan,
-                FailureHandler on_failure);
+                std::shared_ptr<StateCache> state_cache, FailureHandler on_failure);
 
   uint64_t attempt_id() const { return start_.job().attempt_id(); }
   const CompiledPlan& compiled_plan() const { return compiled_plan_; }
@@ -76,6 +76,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   ViewChannel& channel_;
   proto::StartAttempt start_;
   CompiledPlan compiled_plan_;
+  std::shared_ptr<StateCache> state_cache_;
   FailureHandler on_failure_;
   google::protobuf::RepeatedPtrField<proto::TablePartitions> tables_;
 

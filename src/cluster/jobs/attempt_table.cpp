@@ -1,6 +1,11 @@
 #include "cluster/jobs/attempt_table.h"
 
 namespace lockstep {
+namespace {
+
+constexpr int kStateCacheRetentionTicks = CountTicks(300'000);
+
+}  // namespace
 
 void AttemptTable::HandleCommand(ViewChannel& channel, const proto::Command& command) {
   if (command.has_start_attempt()) return StartAttempt(channel, command.start_attempt());
@@ -10,6 +15,7 @@ void AttemptTable::HandleCommand(ViewChannel& channel, const proto::Command& com
   StopRunner(*job);
   job->compiled_plan.outage_monitors.clear();
   if (command.end_attempt().ends_job()) ReleasePlan(context_.environment, std::exchange(job->compiled_plan, {}).plan);
+  if (command.end_attempt().ends_job()) job->state_cache.reset();
   DivideMemory(std::ranges::count_if(jobs_, [](const auto& item) { return item.second.runner != nullptr; }));
 }
 
@@ -29,7 +35,13 @@ void AttemptTable::StartAttempt(ViewChannel& channel, const proto::StartAttempt&
     job.has_run_first_attempt = false;
   }
   job.has_run_first_attempt |= start.is_first_attempt();
-  job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan, on_failure_);
+  const FailureHandler on_failure = [this, &job](const proto::Failure& failure) {
+    // The written objects of the cache are in the spill file.
+    if (failure.kind() == proto::Failure::SPILL_DISK_ERROR) job.state_cache.reset();
+    on_failure_(failure);
+  };
+  job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan,
+                                               OpenStateCache(start.job().name()), on_failure);
   const uint64_t attempt_id = start.job().attempt_id();
   for (EarlyFrame& frame : std::exchange(early_frames_[attempt_id], {})) {
     HandleFrame(&channel, frame.sender_id, attempt_id, std::move(frame.bytes));
@@ -94,9 +106,20 @@ bool AttemptTable::HasJoinedRunningJob(const std::string& job_name) const {
   return job != jobs_.end() && job->second.runner != nullptr && !job->second.has_run_first_attempt;
 }
 
+std::shared_ptr<StateCache> AttemptTable::OpenStateCache(const std::string& job_name) {
+  std::shared_ptr<StateCache>& cache = jobs_[job_name].state_cache;
+  if (cache == nullptr) {
+    cache = std::make_shared<StateCache>(context_.store, context_.uncached_store, context_.environment,
+                                         context_.options.state_cache);
+  }
+  return cache;
+}
+
 void AttemptTable::HandleTick() {
   for (auto& [name, job] : jobs_) {
     if (job.runner != nullptr) job.runner->HandleTick();
+    job.idle_tick_count = job.state_cache.use_count() == 1 ? job.idle_tick_count + 1 : 0;
+    if (job.idle_tick_count > kStateCacheRetentionTicks) job.state_cache.reset();
   }
 }
 

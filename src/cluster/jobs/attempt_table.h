@@ -39,6 +39,9 @@ class AttemptTable {
   // Likewise, but false unless this node runs an attempt of the job.
   bool HasJoinedRunningJob(const std::string& job_name) const;
 
+  // The cache is kept while the job has an attempt on this node, and for a few minutes without one.
+  std::shared_ptr<StateCache> OpenStateCache(const std::string& job_name);
+
   void HandleTick();
   proto::SubtreeMetrics GetMetrics() const;
   void SetInputPaused(bool is_paused);  // Of the attempts that are running.
@@ -47,6 +50,8 @@ class AttemptTable {
  private:
   struct Job {
     std::shared_ptr<AttemptRunner> runner;
+    std::shared_ptr<StateCache> state_cache;
+    int idle_tick_count = 0;  // Since `state_cache` was last used.
     CompiledPlan compiled_plan;
     uint64_t admission_id = 0;           // Of `compiled_plan`.
     int stopping_count = 0;              // The runner starts when earlier ones have freed their memory.

@@ -211,6 +211,16 @@ void JobCoordinator::RequestCheckpoint(Task on_done) {
   attempt_ != nullptr ? attempt_->RequestCheckpoint(std::move(on_done)) : job_scope_.Post(std::move(on_done));
 }
 
+const proto::Manifest* JobCoordinator::FindLargeCheckpoint() const {
+  const bool is_large = attempt_ != nullptr && attempt_->stored_state_bytes() > context_.options.min_preloaded_bytes;
+  return is_large && job_.manifest->has_placement() ? job_.manifest.get() : nullptr;
+}
+
+JobCoordinator::TransferProgress JobCoordinator::GetTransferProgress() const {
+  if (attempt_ == nullptr) return {};
+  return {attempt_->attempt_id(), attempt_->transferred_state_bytes()};
+}
+
 void JobCoordinator::RestartAfterCheckpoint() {
   if (attempt_ == nullptr) return;
   attempt_->RequestCheckpoint([this] {

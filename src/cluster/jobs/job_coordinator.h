@@ -44,6 +44,15 @@ class JobCoordinator {
 
   void RestartAfterCheckpoint();
 
+  // Returns the running attempt's last checkpoint if it is worth preloading, and otherwise nullptr.
+  const proto::Manifest* FindLargeCheckpoint() const;
+
+  struct TransferProgress {
+    uint64_t attempt_id = 0;
+    uint64_t byte_count = 0;  // It increases while the attempt restores or saves state.
+  };
+  TransferProgress GetTransferProgress() const;
+
   // Ends the job after a checkpoint, so that it can be resumed.
   void Stop();
 

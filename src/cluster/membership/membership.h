@@ -36,7 +36,7 @@ class Membership {
   bool HasPlannedChanges() const { return !joining_.empty() || !leaving_.empty(); }
   bool IsLeaderLeaving() const { return leaving_.contains(members_.front().node_id()); }
 
-  // Joining nodes first take the indexes of those just excluded, so that the other nodes keep their key groups.
+  // Joining nodes first take the indexes of those just excluded, so that the other nodes keep their peers.
   void ApplyPlannedChanges();
 
  private:

@@ -43,15 +43,16 @@ OutputBuffers PrepareOutput(const PhysicalPlan& plan, const SortOptions& options
 }  // namespace
 
 PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
-                       int node_index, int node_count, size_t memory_limit, StoredState restored, Callbacks callbacks)
+                       int node_index, int node_count, size_t memory_limit, std::shared_ptr<StateCache> cache,
+                       StoredState restored, Callbacks callbacks)
     : plan_(std::move(plan)),
       sort_options_{node_index, std::min<uint32_t>(node_count, kMaxWriterCount),
                     context.options.bytes_per_writer / kRunsPerWriter + 1},
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       writer_(std::make_shared<PartWriter>(
-          context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_,
-          CreateUploadQueue(context.store, context.environment, memory_limit, flush_bytes_), std::move(restored))),
+          context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_, std::move(cache),
+          std::move(restored), CreateUploadQueue(context.store, context.environment, memory_limit, flush_bytes_))),
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {

@@ -21,7 +21,8 @@ class PartStager {
   };
 
   PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
-             int node_index, int node_count, size_t memory_limit, StoredState restored, Callbacks callbacks);
+             int node_index, int node_count, size_t memory_limit, std::shared_ptr<StateCache> cache,
+             StoredState restored, Callbacks callbacks);
 
   void AddOutput(OutputSegment segment);
   void AddSnapshot(NodeSnapshot snapshot);
