@@ -60,13 +60,17 @@ void Page::ReadPart(size_t position, std::span<char> output) const {
   pinned.bytes.copy(output.data(), output.size(), position);
 }
 
+void Page::PrefetchPart(size_t position, size_t size) const {
+  if (!PinIfResident().owner) extent_->Prefetch(position, size);
+}
+
 size_t BufferManager::GetPageLimit() const {
-  return ComputeRemainingShare(capacity_, GetReservedBytes(MemoryUse::kTables) + GetReservedBytes(MemoryUse::kInput));
+  return ComputeRemainingShare(capacity_, GetReservedBytes(MemoryUse::kTables) + GetUnspillableBytes());
 }
 
 size_t BufferManager::GetTableLimit() const {
   const size_t page_bytes = std::min(resident_page_bytes(), capacity_ / kMinShareDivisor);
-  return ComputeRemainingShare(capacity_, page_bytes + GetReservedBytes(MemoryUse::kInput));
+  return ComputeRemainingShare(capacity_, page_bytes + GetUnspillableBytes());
 }
 
 void BufferManager::EvictExcessPages() {

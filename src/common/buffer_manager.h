@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "common/environment.h"
 #include "common/mutex.h"
 #include "common/spill_file.h"
 
@@ -49,6 +50,9 @@ class Page : public std::enable_shared_from_this<Page> {
   std::string Read() const;
   void ReadPart(size_t position, std::span<char> output) const;
 
+  // Starts the disk read for a later ReadPart, without waiting for it.
+  void PrefetchPart(size_t position, size_t size) const;
+
  private:
   friend class BufferManager;
   friend class PageAllocator;
@@ -68,8 +72,10 @@ class Page : public std::enable_shared_from_this<Page> {
 using PagePtr = std::shared_ptr<const Page>;
 
 enum class MemoryUse : uint8_t {
-  kTables,  // The mutable state of operators, which their shards convert to pages when GetTableLimit requires it.
-  kInput,   // Decompressors and fetched records.
+  kTables,       // The mutable state of operators, which their shards convert to pages when GetTableLimit requires it.
+  kInput,        // Decompressors and fetched records.
+  kRunMetadata,  // The filters and block indexes of immutable runs.
+  kUnfoldedFilters,  // What those filters would take without a limit. It is not charged to the budget.
 };
 
 // Thread-safe. Create it with std::make_shared; pages and reservations keep it alive.
@@ -84,7 +90,7 @@ class BufferManager {
   // The most bytes of pages that stay resident: what reservations leave, and at least a quarter of the capacity.
   size_t GetPageLimit() const;
 
-  // What input and that quarter, as far as pages use it, leave for MemoryUse::kTables.
+  // What input, run metadata and that quarter, as far as pages use it, leave for MemoryUse::kTables.
   size_t GetTableLimit() const;
 
   // Evicts the least recently used pages down to GetPageLimit. Creating or pinning a page includes this.
@@ -95,13 +101,16 @@ class BufferManager {
   friend class Page;
   friend class PageAllocator;
 
+  size_t GetUnspillableBytes() const {
+    return GetReservedBytes(MemoryUse::kInput) + GetReservedBytes(MemoryUse::kRunMetadata);
+  }
   Page::PinnedBytes MakeResident(const Page& page, std::string bytes) ABSL_LOCKS_EXCLUDED(mutex_);
   void EnqueuePage(const Page& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void DequeuePage(const Page& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t capacity_;
   SpillFile file_;
-  std::array<std::atomic<size_t>, 2> reserved_bytes_{};  // By MemoryUse.
+  std::array<std::atomic<size_t>, 4> reserved_bytes_{};  // By MemoryUse.
   std::atomic<size_t> resident_page_bytes_ = 0;          // Of `eviction_queue_`.
   Mutex mutex_;
   std::list<const Page*> eviction_queue_ ABSL_GUARDED_BY(mutex_);  // The most recently used is last.
@@ -131,9 +140,12 @@ class MemoryReservation {
 // Creates the pages of one job, and counts how much of them spills. Thread-safe. Create it with std::make_shared.
 class PageAllocator : public std::enable_shared_from_this<PageAllocator> {
  public:
-  explicit PageAllocator(std::shared_ptr<BufferManager> manager) : manager_(std::move(manager)) {}
+  // Restored pages are fetched on the blocking threads of `environment`. Without one, they are read only on demand.
+  explicit PageAllocator(std::shared_ptr<BufferManager> manager, Environment* environment = nullptr)
+      : manager_(std::move(manager)), environment_(environment) {}
 
   const std::shared_ptr<BufferManager>& manager() const { return manager_; }
+  Environment* environment() const { return environment_; }
   uint64_t written_bytes() const { return written_bytes_; }
 
   // The page stays resident until memory is needed. Capacity for Page::kPadding more bytes saves a copy.
@@ -148,6 +160,7 @@ class PageAllocator : public std::enable_shared_from_this<PageAllocator> {
   std::unique_ptr<const SpillFile::Extent> WriteExtent(std::string_view bytes);
 
   const std::shared_ptr<BufferManager> manager_;
+  Environment* const environment_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 

@@ -21,7 +21,8 @@ class Environment {
   // Milliseconds since 1970. It may jump, and differs between nodes.
   virtual int64_t GetWallTimeMs() const = 0;
 
-  // Runs `task` on one of the node's worker threads. It must not wait for the network or for another task.
+  // Runs `task` on one of the node's worker threads. It must not wait for a task that has not begun, nor for
+  // the network, except to read restored state that is not downloaded yet.
   virtual void PostCompute(Task task) = 0;
 
   // Runs `task` on a thread that may wait for a store, a sink or a broker.

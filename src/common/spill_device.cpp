@@ -35,6 +35,10 @@ class FileSpillDevice final : public SpillDevice {
     }
   }
 
+  void Prefetch(uint64_t offset, size_t size) override {
+    posix_fadvise(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+  }
+
   std::shared_ptr<void> MapFile(size_t size) {
     CreateFileIfAbsent();
     // A full disk would otherwise raise SIGBUS at a later access.

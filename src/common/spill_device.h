@@ -10,8 +10,8 @@
 
 namespace lockstep {
 
-// A node's scratch disk, which the simulator replaces. Thread-safe for disjoint ranges. Both methods block. They throw
-// TransientError for an I/O error, and JobError if the disk is full or cannot be used.
+// A node's scratch disk, which the simulator replaces. Thread-safe for disjoint ranges. Write and Read block. They
+// throw TransientError for an I/O error, and JobError if the disk is full or cannot be used.
 class SpillDevice {
  public:
   virtual ~SpillDevice() = default;
@@ -20,6 +20,9 @@ class SpillDevice {
 
   // The range must have been written.
   virtual void Read(uint64_t offset, std::span<char> output) = 0;
+
+  // A hint that the range is about to be read. It neither waits for the disk nor fails.
+  virtual void Prefetch(uint64_t /*offset*/, size_t /*size*/) {}
 };
 
 // Returns a file without a name, which is created by the first write and vanishes with the process. An empty

@@ -25,6 +25,7 @@ class SpillFile {
 
     // Fills `output` from `position` within the extent.
     void Read(size_t position, std::span<char> output) const;
+    void Prefetch(size_t position, size_t size) const { file_.device_->Prefetch(offset_ + position, size); }
 
    private:
     Extent(SpillFile& file, size_t size) : file_(file), offset_(file.AllocateSpace(size)), size_(size) {}

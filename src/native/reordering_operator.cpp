@@ -181,8 +181,9 @@ class ReorderingOperator final : public Operator {
   void Restore(const StateBlock& block) override {
     LOCKSTEP_CHECK(!block.header.empty(), "a block of {} rows has no header", block.rows.row_count);
     if (block.header.back() == kInnerBlockTag) {
-      inner_operator_->Restore(
-          {block.header.substr(0, block.header.size() - 1), block.rows, block.object, block.restored_id});
+      StateBlock inner_block = block;
+      inner_block.header.pop_back();
+      inner_operator_->Restore(inner_block);
       return;
     }
     if (block.rows.row_count == 0) return;

@@ -189,12 +189,16 @@ OperatorFactory PlanPlainShard(const ReplacedNode& node, OperatorStep& step, Str
     return CompileSessionAssignOperator(*logical, emits_sort_keys);
   }
   if (HasOperation<OverAggregateNode>(*logical)) return [=] { return CreateOverOperator(*logical, emits_sort_keys); };
-  if (HasOperation<DeduplicateNode>(*logical))
-    return [=] { return CreateKeepFirstOperator(*logical, emits_sort_keys); };
   return PlanRankOperator(node, step, builder);
 }
 
 ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  if (node.mode == ExecutionMode::kNative && HasOperation<DeduplicateNode>(*node.logical)) {
+    step.spills_itself = true;
+    return [logical = node.logical, emits_sort_keys = node.needs_ordered_output](const OperatorContext& context) {
+      return CreateKeepFirstOperator(*logical, emits_sort_keys, context.pages);
+    };
+  }
   if (node.mode == ExecutionMode::kReference || !HasOperation<WindowJoinNode>(*node.logical))
     return [create_shard = PlanPlainShard(node, step, builder)](const OperatorContext&) { return create_shard(); };
   const auto program = std::make_shared<const WindowJoinProgram>(*node.logical, node.needs_ordered_output);

@@ -41,6 +41,7 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   void ScheduleBlocking(std::function<Task()> work);
   void WakeAt(Duration time);  // Makes `on_progress` run then, unless it is to run earlier.
 
+  Environment& environment() const { return environment_; }
   Duration GetTime() const { return environment_.GetMonotonicTime(); }
   Duration GetBusyTime();
 

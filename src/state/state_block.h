@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 
+#include "state/key_hash.h"
 #include "types/batch.h"
 
 namespace lockstep {
@@ -21,6 +23,18 @@ class StateObject {
   // Blocks, and throws TransientError or JobError. A restored object reads the store without verifying a checksum, and
   // must not be read after a snapshot that does not name it.
   virtual std::string ReadRange(uint64_t offset, uint64_t size) const = 0;
+
+  // Returns the object's only reader, which the first call constructs from `arguments`. What it caches outlives the
+  // operator instances that use it.
+  template <typename Reader, typename... Arguments>
+  Reader& GetOrCreateReader(const Arguments&... arguments) const {
+    std::call_once(reader_flag_, [&] { reader_ = std::make_shared<Reader>(arguments...); });
+    return *static_cast<Reader*>(reader_.get());
+  }
+
+ private:
+  mutable std::once_flag reader_flag_;
+  mutable std::shared_ptr<void> reader_;
 };
 
 // An immutable part of an operator's state, and the unit of incremental checkpoints and of spilling.
@@ -34,6 +48,7 @@ struct StateBlock {
   std::shared_ptr<const StateObject> object;
   // Of a restored block: the argument for StateWriter::ReuseRestored, or 0. Whoever changes the content must reset it.
   uint64_t restored_id = 0;
+  KeyGroupRange key_groups;  // Of a restored block: those whose part of `object` the shard owns.
 };
 
 // Receives a snapshot: a sequence of blocks, each with an id that is unique within the operator instance.

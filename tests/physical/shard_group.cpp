@@ -115,7 +115,10 @@ ShardGroup::Shard ShardGroup::RestoreShard(KeyGroupRange key_groups, const std::
   const std::vector<uint32_t> leading_columns = MakeRowRange(0, key_columns_.front().size());
   for (const StateBlock& block : blocks) {
     shard.instance->Restore(
-        {block.header, SelectKeyGroups(block.rows, {leading_columns.begin(), leading_columns.end()}, key_groups)});
+        {.header = block.header,
+         .rows = SelectKeyGroups(block.rows, {leading_columns.begin(), leading_columns.end()}, key_groups),
+         .object = block.object,
+         .key_groups = key_groups});
   }
   if (random_.DrawBoolean(4)) TakeSnapshot(shard);
   return shard;

@@ -110,7 +110,9 @@ ShardedOperator CreateShardedOperator(const LogicalNodePtr& node, bool is_native
     sharded.create_operator = [program = std::make_shared<WindowJoinProgram>(*node, true),
                                pages = DrawPageAllocator(random)] { return CreateWindowJoinOperator(program, pages); };
   } else if (HasOperation<DeduplicateNode>(*node)) {
-    sharded.create_operator = [node] { return CreateKeepFirstOperator(*node, true); };
+    sharded.create_operator = [node, pages = DrawPageAllocator(random)] {
+      return CreateKeepFirstOperator(*node, true, pages);
+    };
   } else {
     const Ranking ranking = CreateRanking(*node, sharded.reads_sort_keys);
     sharded.create_operator = CompileWindowRankOperator(ranking, true);

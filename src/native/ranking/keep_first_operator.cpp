@@ -4,27 +4,44 @@
 
 #include "native/row_store.h"
 #include "native/sort_key.h"
+#include "native/table_flush.h"
 #include "native/timer_queue.h"
 #include "state/key_table.h"
+#include "state/runs/keyed_runs.h"
+#include "state/runs/run_queue.h"
 
 namespace lockstep {
 namespace {
 
-constexpr std::string_view kKeysHeader = "keys";
+constexpr char kKeyRunsTag = 'K';
+constexpr char kCandidateQueueTag = 'Q';
+constexpr std::string_view kKeysHeader = "keys";  // All keys of the table, including those of its candidates.
 constexpr std::string_view kCandidatesHeader = "candidates";  // The key, the input columns and the fire time.
 constexpr size_t kKeyBlockSize = 16384;
 constexpr uint64_t kFirstKeyBlockId = uint64_t{1} << 32;  // Above the ids of the candidates' blocks.
 constexpr size_t kMinCompactedRowCount = 1024;
 constexpr size_t kMaxEmittedRowCount = 4096;
+// Instead of a candidate's row: the key has emitted, and is only in the table, or in the runs too.
+constexpr uint32_t kUnflushedKey = kNoRow;
+constexpr uint32_t kFlushedKey = kNoRow - 1;
 
 // Keeps every key forever, and a row only until it is emitted. A row that is not late cannot precede a candidate that
 // is due, so it does not matter how far emission lags.
+//
+// A flush moves the keys that have emitted to runs, in which each key is looked up when it enters the table. Under
+// memory pressure the candidates move to a queue, and their keys leave the table. Each returns before any timer of its
+// fire time, and then competes with its key's later rows. A key's last entry in the runs has a value only if it revokes
+// an earlier one (RestoreCandidates).
 class KeepFirstOperator final : public Operator {
  public:
-  KeepFirstOperator(const LogicalNode& node, bool emits_sort_keys)
+  KeepFirstOperator(const LogicalNode& node, bool emits_sort_keys, const std::shared_ptr<PageAllocator>& pages)
       : deduplicate_(std::get<DeduplicateNode>(node.operation)),
         emits_sort_keys_(emits_sort_keys),
-        store_(GetColumnTypes(node.schema)) {}
+        types_(GetColumnTypes(node.schema)),
+        pages_(pages),
+        store_(types_),
+        key_runs_(pages),
+        candidate_queue_(pages) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     const Batch& input = inputs.front();
@@ -41,20 +58,8 @@ class KeepFirstOperator final : public Operator {
     }
     if (!late_rows.empty()) output.ReportLateRows(0, input, late_rows, Lateness::kDropped);
 
-    std::vector<uint32_t> slots(rows.size());
-    keys_.FindOrInsert({SelectElements(input.columns, deduplicate_.key_columns), input.row_count}, rows, slots.data());
-    std::vector<uint32_t> accepted_rows;
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const int64_t time = times[rows[index]].millis;
-      if (slots[index] == candidate_rows_.size()) {
-        candidate_rows_.push_back(kNoRow);
-      } else if (const uint32_t row = candidate_rows_[slots[index]]; row == kNoRow || time >= candidates_[row].time) {
-        continue;
-      }
-      AddCandidate({time, slots[index], time == get_watermark(rows[index])});
-      accepted_rows.push_back(rows[index]);
-    }
-    store_.Append(input.columns, accepted_rows);
+    OfferRows(input, rows, /*wins_ties=*/false, [&](uint32_t row) { return times[row].millis == get_watermark(row); });
+    FlushTableIfNeeded();
   }
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
@@ -63,6 +68,11 @@ class KeepFirstOperator final : public Operator {
     row_budget = std::max<size_t>(row_budget, 1);
     for (size_t work_count = 0; work_count < row_budget && HasDueWork(watermark);) {
       const int64_t fire_time = timers_.GetNextTime();
+      if (!candidate_queue_.IsEmpty() && candidate_queue_.GetNextTime() <= fire_time) {
+        EmitRows(rows, fire_times, output);
+        work_count += ReturnCandidates(watermark, row_budget - work_count);
+        continue;
+      }
       const size_t begin = rows.size();
       timers_.PopTimers(std::min(row_budget - work_count, kMaxEmittedRowCount), rows);
       work_count += rows.size() - begin;
@@ -73,16 +83,24 @@ class KeepFirstOperator final : public Operator {
     }
     EmitRows(rows, fire_times, output);
     if (store_.size() >= 2 * current_count_ + kMinCompactedRowCount) RemoveObsoleteRows();
+    FlushTableIfNeeded();
   }
 
-  bool HasDueWork(int64_t watermark) const override { return timers_.HasDueTimer(watermark); }
+  bool HasDueWork(int64_t watermark) const override {
+    return timers_.HasDueTimer(watermark) ||
+           (!candidate_queue_.IsEmpty() && candidate_queue_.GetNextTime() <= watermark);
+  }
 
   int64_t GetOutputWatermark(int64_t watermark) const override {
-    return HasDueWork(watermark) ? timers_.GetNextTime() - 1 : watermark;
+    return HasDueWork(watermark) ? std::min(timers_.GetNextTime(), candidate_queue_.GetNextTime()) - 1 : watermark;
   }
 
   void Snapshot(StateWriter& writer) override {
-    // Keys are only appended.
+    BlockIdSequence block_ids;
+    key_runs_.Snapshot(CreateSegmentSink({kKeyRunsTag}, block_ids, writer));
+    candidate_queue_.Snapshot(CreateSegmentSink({kCandidateQueueTag}, block_ids, writer));
+
+    // Between flushes, keys are only appended.
     const std::shared_ptr<const KeyTable> keys = keys_.ShareRecords();
     for (size_t begin = 0; begin < keys_.size(); begin += kKeyBlockSize) {
       const size_t end = std::min(begin + kKeyBlockSize, keys_.size());
@@ -94,50 +112,29 @@ class KeepFirstOperator final : public Operator {
     }
     written_key_count_ = keys_.size();
 
-    std::vector<uint32_t> rows(candidates_.size());
-    auto delays = std::make_shared<std::vector<uint8_t>>(candidates_.size());
-    for (uint32_t row = 0, count = 0; row < candidates_.size(); count += candidates_[row++].is_current) {
-      rows[count] = row;
-      (*delays)[row] = candidates_[row].is_at_watermark;
-    }
-    rows.resize(current_count_);
-    const auto read_candidates = [read_rows = store_.PinRows(), delays,
-                                  node = deduplicate_](std::span<const uint32_t> block_rows) {
-      Batch block = read_rows(block_rows);
-      std::vector<int64_t> fire_times(block.row_count);
-      for (size_t index = 0; index < fire_times.size(); ++index)
-        fire_times[index] =
-            block.columns[node.time_column]->data<Timestamp>()[index].millis + (*delays)[block_rows[index]];
-      const std::vector<ColumnPtr> key_columns = SelectElements(block.columns, node.key_columns);
-      block.columns.insert(block.columns.begin(), key_columns.begin(), key_columns.end());
-      block.columns.push_back(MakeBigIntColumn(fire_times));
-      return block;
-    };
-    BlockIdSequence block_ids;
-    WriteDeferredBlocks(std::string(kCandidatesHeader), read_candidates, std::move(rows), block_ids, writer);
+    WriteDeferredBlocks(std::string(kCandidatesHeader), PinCandidates(), ListCurrentRows(), block_ids, writer);
   }
 
   void Restore(const StateBlock& block) override {
+    ByteReader header(block.header);
+    const char tag = header.Read<char>();
+    if (tag == kKeyRunsTag) return key_runs_.Restore(header, block);
+    if (tag == kCandidateQueueTag) return candidate_queue_.Restore(header, block);
     const Batch& rows = block.rows;
     if (rows.row_count == 0) return;
-    const auto key_end = rows.columns.begin() + std::ssize(deduplicate_.key_columns);
     std::vector<uint32_t> slots(rows.row_count);
-    keys_.FindOrInsert({{rows.columns.begin(), key_end}, rows.row_count}, slots.data());
-    candidate_rows_.resize(keys_.size(), kNoRow);
-    if (block.header == kKeysHeader) return;
-
-    const std::span<const ColumnPtr> columns(key_end, rows.columns.end() - 1);
-    const auto* times = columns[deduplicate_.time_column]->data<Timestamp>();
-    const auto* fire_times = rows.columns.back()->data<int64_t>();
-    for (size_t row = 0; row < rows.row_count; ++row)
-      AddCandidate({times[row].millis, slots[row], fire_times[row] != times[row].millis});
-    store_.Append(columns, MakeRowRange(0, rows.row_count));
+    keys_.FindOrInsert(
+        {{rows.columns.begin(), rows.columns.begin() + std::ssize(deduplicate_.key_columns)}, rows.row_count},
+        slots.data());
+    candidate_rows_.resize(keys_.size(), kUnflushedKey);
+    if (block.header == kCandidatesHeader) RestoreCandidates(rows, slots);
+    has_flushed_restored_keys_ |= FlushTableIfNeeded();
   }
 
   OperatorMetrics GetMetrics() const override {
-    return {keys_.size(), keys_.GetByteSize() + store_.GetByteSize() + timers_.GetByteSize() +
-                              candidate_rows_.capacity() * sizeof(uint32_t) +
-                              candidates_.capacity() * sizeof(Candidate)};
+    OperatorMetrics metrics{keys_.size() - flushed_key_count_, GetTableBytes()};
+    metrics += GetRunMetrics(key_runs_.size());
+    return metrics += GetRunMetrics(candidate_queue_.size());
   }
 
  private:
@@ -151,6 +148,178 @@ class KeepFirstOperator final : public Operator {
   };
 
   bool IsCurrent(uint32_t row) const { return row != kNoRow && candidates_[row].is_current; }
+
+  size_t GetTableBytes() const {
+    return keys_.GetByteSize() + store_.GetByteSize() + timers_.GetByteSize() +
+           candidate_rows_.capacity() * sizeof(uint32_t) + candidates_.capacity() * sizeof(Candidate);
+  }
+
+  // Makes each of `rows` its key's candidate, unless the key has emitted or has an earlier one.
+  template <typename IsAtWatermark>
+  void OfferRows(const Batch& input, std::span<const uint32_t> rows, bool wins_ties,
+                 const IsAtWatermark& is_at_watermark) {
+    std::vector<uint32_t> slots(rows.size());
+    keys_.FindOrInsert({SelectElements(input.columns, deduplicate_.key_columns), input.row_count}, rows, slots.data());
+    const size_t first_new_slot = candidate_rows_.size();
+    const std::vector<uint8_t> has_emitted = FindEmittedKeys(first_new_slot);
+    const auto* times = input.columns[deduplicate_.time_column]->data<Timestamp>();
+    std::vector<uint32_t> accepted_rows;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const uint32_t slot = slots[index];
+      const bool is_new = slot == candidate_rows_.size();
+      if (!is_new && candidate_rows_[slot] >= kFlushedKey) continue;
+      const Candidate candidate{times[rows[index]].millis, slot, is_at_watermark(rows[index])};
+      if (!is_new) {
+        const Candidate& current = candidates_[candidate_rows_[slot]];
+        // Of two rows with one time, one that is at its watermark cannot precede one that is not.
+        const bool wins_tie = wins_ties && candidate.GetFireTime() <= current.GetFireTime();
+        if (candidate.time > current.time || (candidate.time == current.time && !wins_tie)) continue;
+      } else if (has_emitted[slot - first_new_slot] != 0) {
+        candidate_rows_.push_back(kFlushedKey);
+        ++flushed_key_count_;
+        continue;
+      } else {
+        candidate_rows_.push_back(kNoRow);
+      }
+      AddCandidate(candidate);
+      accepted_rows.push_back(rows[index]);
+    }
+    store_.Append(input.columns, accepted_rows);
+  }
+
+  // Returns for each slot from `first_slot` on whether the runs have its key.
+  std::vector<uint8_t> FindEmittedKeys(size_t first_slot) {
+    std::vector<uint8_t> has_emitted(keys_.size() - first_slot);
+    if (key_runs_.IsEmpty() || has_emitted.empty()) return has_emitted;
+    EntryBuffer keys;
+    keys.AddRows({has_emitted.size(), keys_.ExportKeyRange(first_slot, keys_.size())}, deduplicate_.key_columns.size());
+    std::vector<RunProbe> probes;
+    probes.reserve(keys.size());
+    keys.VisitEntries([&](const RunEntry& entry) { probes.push_back({entry.hash, entry.key}); });
+    key_runs_.ProbeKeys(probes, [&](size_t index, const RunEntry& entry) { has_emitted[index] = entry.value.empty(); });
+    key_runs_.ContinueMerges(probes.size());
+    return has_emitted;
+  }
+
+  // Returns the work that it has done, which is at least 1.
+  size_t ReturnCandidates(int64_t watermark, size_t max_count) {
+    const EntryBuffer entries = candidate_queue_.PopEntries(watermark, std::min(max_count, kMaxEmittedRowCount));
+    if (entries.empty()) return 1;
+    std::vector<DataType> types = SelectElements(types_, deduplicate_.key_columns);
+    types.insert(types.end(), types_.begin(), types_.end());
+    Batch rows = entries.DecodeEntries(types, deduplicate_.key_columns.size());
+    rows.columns.erase(rows.columns.begin(), rows.columns.end() - std::ssize(types_));
+    const auto* times = rows.columns[deduplicate_.time_column]->data<Timestamp>();
+    OfferRows(rows, MakeRowRange(0, rows.row_count), /*wins_ties=*/true,
+              [&](uint32_t row) { return entries.GetEntry(row).time != times[row].millis; });
+    returned_fire_time_ = entries.GetEntry(entries.size() - 1).time;
+    return rows.row_count;
+  }
+
+  std::vector<uint32_t> ListCurrentRows() const {
+    std::vector<uint32_t> rows(candidates_.size());
+    for (uint32_t row = 0, count = 0; row < candidates_.size(); count += candidates_[row++].is_current)
+      rows[count] = row;
+    rows.resize(current_count_);
+    return rows;
+  }
+
+  // The result gives the columns of kCandidatesHeader.
+  RowReader PinCandidates() const {
+    auto delays = std::make_shared<std::vector<uint8_t>>(candidates_.size());
+    std::ranges::transform(candidates_, delays->begin(), &Candidate::is_at_watermark);
+    return [read_rows = store_.PinRows(), delays, node = deduplicate_](std::span<const uint32_t> block_rows) {
+      Batch block = read_rows(block_rows);
+      std::vector<int64_t> fire_times(block.row_count);
+      for (size_t index = 0; index < fire_times.size(); ++index)
+        fire_times[index] =
+            block.columns[node.time_column]->data<Timestamp>()[index].millis + (*delays)[block_rows[index]];
+      const std::vector<ColumnPtr> key_columns = SelectElements(block.columns, node.key_columns);
+      block.columns.insert(block.columns.begin(), key_columns.begin(), key_columns.end());
+      block.columns.push_back(MakeBigIntColumn(fire_times));
+      return block;
+    };
+  }
+
+  void RestoreCandidates(const Batch& rows, std::span<const uint32_t> slots) {
+    const auto key_end = rows.columns.begin() + std::ssize(deduplicate_.key_columns);
+    // A flush before this block has taken their keys for emitted ones.
+    if (has_flushed_restored_keys_) {
+      Batch revocations{rows.row_count, {rows.columns.begin(), key_end}};
+      revocations.columns.push_back(rows.columns.back());
+      EntryBuffer entries;
+      entries.AddRows(revocations, deduplicate_.key_columns.size());
+      key_runs_.AddRun(std::move(entries));
+    }
+    const std::span<const ColumnPtr> columns(key_end, rows.columns.end() - 1);
+    const auto* times = columns[deduplicate_.time_column]->data<Timestamp>();
+    const auto* fire_times = rows.columns.back()->data<int64_t>();
+    for (size_t row = 0; row < rows.row_count; ++row)
+      AddCandidate({times[row].millis, slots[row], fire_times[row] != times[row].millis});
+    store_.Append(columns, MakeRowRange(0, rows.row_count));
+  }
+
+  // Returns whether it has flushed. It waits until returned candidates have fired, which would otherwise cycle.
+  bool FlushTableIfNeeded() {
+    if (keys_.size() == 0) return false;
+    const size_t unflushed_count = keys_.size() - flushed_key_count_ - current_count_;
+    if (!ShouldFlushTable(*pages_, GetTableBytes(), keys_.GetByteSize() / keys_.size() * unflushed_count) ||
+        timers_.HasDueTimer(returned_fire_time_)) {
+      return false;
+    }
+    FlushKeys();
+    if (ShouldFlushTable(*pages_, 2 * GetTableBytes(), 0)) RemoveObsoleteRows();
+    if (ShouldFlushTable(*pages_, 2 * GetTableBytes(), 0)) QueueCandidates();
+    return true;
+  }
+
+  // Leaves only the candidates' keys in the table. A snapshot may still read the old one.
+  void FlushKeys() {
+    EntryBuffer entries;
+    KeyTable kept_keys;
+    std::vector<uint32_t> kept_rows;
+    for (size_t begin = 0; begin < keys_.size(); begin += kMaxEmittedRowCount) {
+      std::vector<uint32_t> unflushed_slots;
+      std::vector<uint32_t> kept_slots;
+      for (size_t slot = begin; slot < std::min(begin + kMaxEmittedRowCount, keys_.size()); ++slot) {
+        const uint32_t row = candidate_rows_[slot];
+        if (row == kUnflushedKey) unflushed_slots.push_back(slot);
+        if (row >= kFlushedKey) continue;
+        kept_slots.push_back(slot);
+        candidates_[row].slot = kept_rows.size();
+        kept_rows.push_back(row);
+      }
+      entries.AddRows({unflushed_slots.size(), keys_.ExportKeys(unflushed_slots)}, deduplicate_.key_columns.size());
+      if (!kept_slots.empty())
+        kept_keys.FindOrInsert({keys_.ExportKeys(kept_slots), kept_slots.size()}, kept_slots.data());
+    }
+    LOCKSTEP_CHECK(kept_keys.size() == current_count_, "{} keys have {} candidates", kept_keys.size(), current_count_);
+    keys_ = std::move(kept_keys);
+    candidate_rows_ = std::move(kept_rows);
+    flushed_key_count_ = written_key_count_ = 0;
+    key_runs_.AddRun(std::move(entries));
+  }
+
+  // Follows FlushKeys, and empties the table.
+  void QueueCandidates() {
+    EntryBuffer entries;
+    const std::vector<uint32_t> rows = ListCurrentRows();
+    RowReader read_candidates = PinCandidates();
+    for (size_t begin = 0; begin < rows.size(); begin += kMaxEmittedRowCount) {
+      Batch block = read_candidates(std::span(rows).subspan(begin, std::min(kMaxEmittedRowCount, rows.size() - begin)));
+      const ColumnPtr fire_times = block.columns.back();
+      block.columns.pop_back();
+      entries.AddRows(block, deduplicate_.key_columns.size(), {fire_times->data<int64_t>(), block.row_count});
+    }
+    read_candidates = nullptr;
+    keys_ = {};
+    candidate_rows_ = std::vector<uint32_t>();
+    store_ = RowStore(types_);
+    candidates_ = std::vector<Candidate>();
+    timers_ = {};
+    current_count_ = 0;
+    candidate_queue_.AddRun(std::move(entries));
+  }
 
   // The caller appends the candidate's row to `store_`.
   void AddCandidate(Candidate candidate) {
@@ -184,7 +353,7 @@ class KeepFirstOperator final : public Operator {
     std::vector<int64_t> times;
     times.reserve(rows.size());
     for (const uint32_t row : rows) {
-      candidate_rows_[candidates_[row].slot] = kNoRow;
+      candidate_rows_[candidates_[row].slot] = kUnflushedKey;
       candidates_[row].is_current = false;
       times.push_back(candidates_[row].time);
     }
@@ -202,19 +371,28 @@ class KeepFirstOperator final : public Operator {
 
   DeduplicateNode deduplicate_;
   bool emits_sort_keys_;
+  std::vector<DataType> types_;
+  std::shared_ptr<PageAllocator> pages_;
   KeyTable keys_;
-  std::vector<uint32_t> candidate_rows_;  // By slot; kNoRow once the key has emitted.
+  std::vector<uint32_t> candidate_rows_;  // By slot: a row of `store_`, kUnflushedKey or kFlushedKey.
   RowStore store_;
   std::vector<Candidate> candidates_;  // By row of `store_`, including replaced and emitted ones.
   TimerQueue timers_;                  // For rows of `store_`.
   size_t current_count_ = 0;
+  size_t flushed_key_count_ = 0;  // Of the slots with kFlushedKey.
   size_t written_key_count_ = 0;
+
+  KeyedRuns key_runs_;
+  RunQueue candidate_queue_;  // By fire time.
+  int64_t returned_fire_time_ = kMinWatermark;
+  bool has_flushed_restored_keys_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Operator> CreateKeepFirstOperator(const LogicalNode& node, bool emits_sort_keys) {
-  return std::make_unique<KeepFirstOperator>(node, emits_sort_keys);
+std::unique_ptr<Operator> CreateKeepFirstOperator(const LogicalNode& node, bool emits_sort_keys,
+                                                  const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<KeepFirstOperator>(node, emits_sort_keys, pages);
 }
 
 }  // namespace lockstep

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/buffer_manager.h"
 #include "native/operator.h"
 #include "plan/logical_plan.h"
 
@@ -9,6 +10,8 @@ namespace lockstep {
 
 // Computes a DeduplicateNode from ordered input. Each output row has the watermark just below its fire time: the next
 // operator's own may be lower, but no window that contains the row can fire between the two.
-std::unique_ptr<Operator> CreateKeepFirstOperator(const LogicalNode& node, bool emits_sort_keys);
+std::unique_ptr<Operator> CreateKeepFirstOperator(
+    const LogicalNode& node, bool emits_sort_keys,
+    const std::shared_ptr<PageAllocator>& pages = GetProcessPageAllocator());
 
 }  // namespace lockstep

@@ -31,7 +31,7 @@ EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topolog
                .sizes = ExchangeSizes(options.batch_size),
                .operator_context = std::move(operator_context),
                .memory = std::make_shared<StateMemory>(MemoryBudget(options.memory_limit), options.parallelism,
-                                                       options.buffer_manager),
+                                                       options.buffer_manager, &scheduler.environment()),
                .scheduler = scheduler,
                .exchange = exchange_,
                .metrics = metrics_,

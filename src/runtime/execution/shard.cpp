@@ -110,9 +110,9 @@ bool Shard::RestoreFragment(std::span<const ShardState<RestoredBlock>* const> st
     if (!fragment.IsDivisible() || state->key_groups.end - state->key_groups.begin == 1) paging_request.emplace();
     for (const RestoredBlock& block : state->blocks) {
       fragment.RestoreBlock(block, state->key_groups);
-      if (!is_resident || !context_.SpillsByKey()) continue;
+      if (!is_resident) continue;
       UpdateMetrics();
-      if (!memory_.IsOverLimit(usage_)) continue;
+      if (!context_.SpillsByKey() || !memory_.IsOverLimit(usage_)) continue;
       fragments_.pop_back();
       return false;
     }
@@ -263,9 +263,13 @@ void Shard::MergeSmallFragments() {
   const auto is_idle = [&](const Fragment& fragment) {
     return !fragment.IsLogging() && !IsLoaded(fragment) && !fragment.HasDueWork(watermark_);
   };
+  // A merge shares the runs of an operator that spills itself.
+  const auto get_copied_bytes = [&](const Fragment& fragment) {
+    return context_.step.spills_itself ? fragment.GetTableBytes() : fragment.GetMetrics().state_bytes;
+  };
   const auto first = std::ranges::adjacent_find(fragments_, [&](const Fragment& left, const Fragment& right) {
     return is_idle(left) && is_idle(right) &&
-           left.GetMetrics().state_bytes + right.GetMetrics().state_bytes < GetMaxFragmentBytes() / 4;
+           get_copied_bytes(left) + get_copied_bytes(right) < GetMaxFragmentBytes() / 4;
   });
   if (first == fragments_.end()) return;
   *first = std::move(*first).Merge(std::move(first[1]));

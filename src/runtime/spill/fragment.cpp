@@ -60,6 +60,7 @@ void Fragment::RestoreBlock(const RestoredBlock& stored, KeyGroupRange shard_key
     }
     block.object = stored.object;
     block.restored_id = stored.block_id;
+    if (context_->step.distribution == Distribution::kHash) block.key_groups = key_groups_.Intersect(stored_key_groups);
     ++entry_count;
     const RowList rows(0, block.rows.row_count);
     if (input_index != kStateEntry) {

@@ -25,10 +25,10 @@ size_t ScaleBytes(size_t byte_count, double factor) {
 }  // namespace
 
 StateMemory::StateMemory(const MemoryBudget& budget, int parallelism,
-                         const std::shared_ptr<BufferManager>& buffer_manager)
+                         const std::shared_ptr<BufferManager>& buffer_manager, Environment* environment)
     : budget(budget),
       parallelism(parallelism),
-      pages(std::make_shared<PageAllocator>(buffer_manager)),
+      pages(std::make_shared<PageAllocator>(buffer_manager, environment)),
       snapshot_pages(std::make_shared<PageAllocator>(buffer_manager)),
       reservation_(buffer_manager, MemoryUse::kTables) {}
 

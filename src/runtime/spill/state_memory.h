@@ -30,7 +30,8 @@ class StateMemory {
   };
   using ShardHandle = std::list<ShardUsage>::iterator;
 
-  StateMemory(const MemoryBudget& budget, int parallelism, const std::shared_ptr<BufferManager>& buffer_manager);
+  StateMemory(const MemoryBudget& budget, int parallelism, const std::shared_ptr<BufferManager>& buffer_manager,
+              Environment* environment = nullptr);
 
   // Says that this job has large state that it cannot spill, so that the process may page its heap until the job ends.
   void RequestHeapPaging() ABSL_LOCKS_EXCLUDED(mutex_);

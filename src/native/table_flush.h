@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "native/operator.h"
+#include "native/row_block.h"
+#include "native/row_store.h"
+#include "state/runs/run_snapshot.h"
+
+// What the operators share that flush a mutable table to immutable runs.
+namespace lockstep {
+
+// Bounds the pause of a flush, and the state that a restore must load before it starts.
+inline constexpr size_t kMaxUnflushedBytes = size_t{64} << 20;
+
+// `flushable_bytes` is the part of `table_bytes` that a flush would write. It holds a copy of those meanwhile.
+inline bool ShouldFlushTable(const PageAllocator& pages, size_t table_bytes, size_t flushable_bytes) {
+  return flushable_bytes > kMaxUnflushedBytes || ShouldMoveToPages(pages, 2 * table_bytes);
+}
+
+// Runs charge their own memory to the BufferManager.
+inline OperatorMetrics GetRunMetrics(const RunsSize& size) {
+  return {size.entry_count, size.byte_count, size.byte_count};
+}
+
+// The result adds blocks whose headers start with `header_prefix`. The references must outlive it.
+inline SegmentSink CreateSegmentSink(std::string header_prefix, BlockIdSequence& block_ids, StateWriter& writer) {
+  return [prefix = std::move(header_prefix), &block_ids, &writer](std::string_view description,
+                                                                  std::shared_ptr<const StateObject> object) {
+    writer.Add(block_ids.GenerateId(), {.header = prefix + std::string(description), .object = std::move(object)});
+  };
+}
+
+}  // namespace lockstep

@@ -1,0 +1,248 @@
+#include "state/runs/keyed_runs.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "state/runs/segment_fetching.h"
+#include "state/runs/segment_writer.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMergeFanIn = 8;
+// An entry is merged once in each tier, and there are fewer tiers than this.
+constexpr int64_t kMergedEntriesPerAddedEntry = 8;
+// A segment is dropped only with its last entry, so a merged run spans at most this part of the entries' lifetime.
+constexpr int kLifetimeDivisor = 3;
+constexpr size_t kMaxReadSize = size_t{64} << 10;
+
+// The stored description of a slice. Runs of different shards have no common hash, so those with equal indexes unite.
+struct StoredSlice {
+  uint32_t tier_index = 0;
+  uint32_t run_index = 0;
+  uint64_t first_hash = 0;
+  uint64_t last_hash = 0;
+  SegmentInfo info;
+};
+
+void AppendSegments(SegmentWriter&& writer, HashRun& run) {
+  for (const SegmentPtr& segment : std::move(writer).FinishSegments()) {
+    run.push_back({segment, segment->info().first_hash, segment->info().last_hash});
+  }
+}
+
+int64_t FindMaxExpiryTime(const HashRun& run) {
+  int64_t time = kMinWatermark;
+  for (const RunSlice& slice : run) time = std::max(time, slice.segment->info().max_expiry_time);
+  return time;
+}
+
+// Folds the filters of `segments` down to their share of memory. Each probe tests one filter of each run, so the
+// large runs, which come first, free the most memory for each false positive.
+void FoldFilters(const std::vector<SegmentPtr>& segments, double share) {
+  const auto get_size = [](RunSegment& segment) {
+    return static_cast<double>(segment.LoadMetadata()->filter.GetBytes().size());
+  };
+  double excess_bytes = 0;
+  for (const SegmentPtr& segment : segments) {
+    excess_bytes += get_size(*segment) - share * static_cast<double>(segment->GetUnfoldedFilterSize());
+  }
+  for (int fold_count = 0; fold_count < kMaxFoldCount; ++fold_count) {
+    for (const SegmentPtr& segment : segments) {
+      if (excess_bytes <= 0) return;
+      if (segment->LoadMetadata()->filter.fold_count() != fold_count) continue;
+      segment->FoldFilter();
+      excess_bytes -= get_size(*segment);
+    }
+  }
+}
+
+}  // namespace
+
+void KeyedRuns::AddRun(EntryBuffer entries) {
+  if (entries.empty()) return;
+  entries.SortByHashAndTime();
+  SegmentWriter writer(pages_, /*is_sorted_by_hash=*/true);
+  entries.VisitEntries([&](const RunEntry& entry) { writer.AddEntry(entry); });
+  if (tiers_.empty()) tiers_.emplace_back();
+  AppendSegments(std::move(writer), tiers_.front().runs.emplace_back());
+  FinishChange();
+}
+
+void KeyedRuns::ProbeKeys(std::span<const RunProbe> probes, MatchVisitor visit) {
+  if (IsEmpty() || probes.empty()) return;
+  LoadRestoredSegments();
+  RunProber prober(probes, *pages_, visit);
+  VisitRuns([&](const HashRun& run) { prober.ProbeRun(run); });
+  prober.FinishReads();
+}
+
+void KeyedRuns::ScanKey(const RunProbe& probe, absl::FunctionRef<void(const RunEntry& entry)> visit) {
+  LoadRestoredSegments();
+  RunMergeCursor cursor(kMaxReadSize, /*downloads_segments=*/false);
+  VisitRuns([&](const HashRun& run) {
+    std::span slices(std::ranges::lower_bound(run, probe.hash, {}, &RunSlice::last_hash),
+                     std::ranges::upper_bound(run, probe.hash, {}, &RunSlice::first_hash));
+    const auto can_match = [&](RunSegment& segment) {
+      uint32_t index = 0;
+      return CanMatch(probe, segment.info()) &&
+             segment.LoadMetadata()->filter.SelectHashes({&probe.hash, 1}, &index) != 0;
+    };
+    while (!slices.empty() && !can_match(*slices.front().segment)) slices = slices.subspan(1);
+    cursor.AddRun(slices, probe.hash, probe.min_time);
+  });
+  while (const RunEntry* entry = cursor.ReadEntry()) {
+    if (entry->hash != probe.hash || entry->time > probe.max_time) break;
+    if (entry->key == probe.key && entry->expiry_time > probe.clock) visit(*entry);
+  }
+}
+
+void KeyedRuns::ContinueMerges(size_t added_entry_count) {
+  merge_credit_ += kMergedEntriesPerAddedEntry * static_cast<int64_t>(added_entry_count);
+  for (size_t tier_index = 0; tier_index < tiers_.size(); ++tier_index) {
+    while (merge_credit_ > 0 && (tiers_[tier_index].is_merging || StartMerge(tier_index))) {
+      merge_credit_ -= static_cast<int64_t>(MergeNextSegment(tier_index));
+    }
+  }
+  merge_credit_ = std::min<int64_t>(merge_credit_, 0);
+}
+
+// The lower tiers have finished their merges, so all runs of this one are complete.
+bool KeyedRuns::StartMerge(size_t tier_index) {
+  if (tiers_[tier_index].runs.size() < kMergeFanIn) return false;
+  LOCKSTEP_CHECK(tier_index == 0 || !tiers_[tier_index - 1].is_merging, "tier {} has an open run", tier_index);
+  if (tier_index + 1 == tiers_.size()) tiers_.emplace_back();
+  std::deque<HashRun>& runs = tiers_[tier_index].runs;
+  std::deque<HashRun>& next_runs = tiers_[tier_index + 1].runs;
+  std::erase_if(runs, std::ranges::empty);
+  for (; runs.size() >= kMergeFanIn; runs.pop_front()) {
+    const Int128 last_expiry_time = FindMaxExpiryTime(runs[kMergeFanIn - 1]);
+    if ((last_expiry_time - FindMaxExpiryTime(runs.front())) * kLifetimeDivisor <= last_expiry_time - clock_) {
+      next_runs.emplace_back();
+      return tiers_[tier_index].is_merging = true;
+    }
+    next_runs.push_back(std::move(runs.front()));
+  }
+  return false;
+}
+
+// Moves the lowest hashes of the inputs to the output, so the runs are consistent after each call. Returns the number
+// of entries that it has read.
+size_t KeyedRuns::MergeNextSegment(size_t tier_index) {
+  LoadRestoredSegments();
+  Tier& tier = tiers_[tier_index];
+  RunMergeCursor cursor(kMaxReadSize, /*downloads_segments=*/true);
+  for (size_t index = 0; index < kMergeFanIn; ++index) cursor.AddRun(tier.runs[index]);
+  SegmentWriter writer(pages_, /*is_sorted_by_hash=*/true);
+  size_t entry_count = 0;
+  bool is_full = false;
+  const RunEntry* entry = cursor.ReadEntry();
+  for (uint64_t hash = 0; entry != nullptr && (!is_full || entry->hash == hash); entry = cursor.ReadEntry()) {
+    if (entry->expiry_time > clock_) writer.AddEntry(*entry);
+    hash = entry->hash;
+    is_full |= writer.IsSegmentNearlyFull();
+    ++entry_count;
+  }
+  AppendSegments(std::move(writer), tiers_[tier_index + 1].runs.back());
+  for (size_t index = 0; index < kMergeFanIn; ++index) {
+    HashRun& run = tier.runs[index];
+    std::erase_if(run, [&](const RunSlice& slice) { return entry == nullptr || slice.last_hash < entry->hash; });
+    if (entry != nullptr && !run.empty()) run.front().first_hash = std::max(run.front().first_hash, entry->hash);
+  }
+  tier.is_merging = entry != nullptr;
+  FinishChange();
+  return entry_count;
+}
+
+void KeyedRuns::AdvanceExpiry(int64_t clock) {
+  clock_ = std::max(clock_, clock);
+  if (clock_ < next_expiry_time_ || IsEmpty()) return;
+  VisitRuns([&](HashRun& run) {
+    std::erase_if(run, [&](const RunSlice& slice) { return slice.segment->info().max_expiry_time <= clock_; });
+  });
+  FinishChange();
+}
+
+// From the oldest run, and each segment once.
+std::vector<SegmentPtr> KeyedRuns::ListSegments() {
+  std::vector<SegmentPtr> segments;
+  absl::flat_hash_set<const RunSegment*> listed_segments;
+  VisitRuns([&](const HashRun& run) {
+    for (const RunSlice& slice : run) {
+      if (listed_segments.insert(slice.segment.get()).second) segments.push_back(slice.segment);
+    }
+  });
+  return segments;
+}
+
+void KeyedRuns::LoadRestoredSegments() {
+  if (!std::exchange(has_unloaded_segments_, false)) return;
+  std::vector<SegmentPtr> segments = ListSegments();
+  std::erase_if(segments, [](const SegmentPtr& segment) { return segment->FindPage() != nullptr; });
+  RunConcurrentReads(*pages_, segments.size(), [&](size_t index) { segments[index]->LoadMetadata(); });
+  // New runs get most matches, and are merged first.
+  std::ranges::reverse(segments);
+  StartDownloads(*pages_, segments);
+  FinishChange();
+}
+
+void KeyedRuns::FinishChange() {
+  for (size_t index = 0; index < tiers_.size(); ++index) {
+    const bool is_in_merge = tiers_[index].is_merging || (index != 0 && tiers_[index - 1].is_merging);
+    if (!is_in_merge) std::erase_if(tiers_[index].runs, std::ranges::empty);
+  }
+  size_ = {};
+  max_time_ = kMinWatermark;
+  next_expiry_time_ = kMaxWatermark;
+  VisitRuns([&](const HashRun& run) {
+    for (uint64_t previous_hash = 0; const RunSlice& slice : run) {
+      LOCKSTEP_CHECK(previous_hash <= slice.first_hash && slice.first_hash <= slice.last_hash,
+                     "a slice from hash {:x} to {:x} follows {:x}", slice.first_hash, slice.last_hash, previous_hash);
+      previous_hash = slice.last_hash;
+      AddToTotals(slice);
+    }
+  });
+  const double share = ComputeFilterShare(*pages_->manager());
+  if (share < 1 && !has_unloaded_segments_) FoldFilters(ListSegments(), share);
+}
+
+void KeyedRuns::AddToTotals(const RunSlice& slice) {
+  const SegmentInfo& info = slice.segment->info();
+  const double share = (static_cast<double>(slice.last_hash - slice.first_hash) + 1) /
+                       (static_cast<double>(info.last_hash - info.first_hash) + 1);
+  size_.entry_count += std::llround(share * info.entry_count);
+  size_.byte_count += std::llround(share * static_cast<double>(slice.segment->GetByteSize())) + 1;
+  max_time_ = std::max(max_time_, info.max_time);
+  next_expiry_time_ = std::min(next_expiry_time_, info.max_expiry_time);
+}
+
+void KeyedRuns::Snapshot(const SegmentSink& add_segment) const {
+  for (uint32_t tier_index = 0; tier_index < tiers_.size(); ++tier_index) {
+    for (uint32_t run_index = 0; run_index < tiers_[tier_index].runs.size(); ++run_index) {
+      for (const RunSlice& slice : tiers_[tier_index].runs[run_index]) {
+        std::string description;
+        ByteWriter(description)
+            .Write(StoredSlice{tier_index, run_index, slice.first_hash, slice.last_hash, slice.segment->info()});
+        add_segment(description, RunSegment::GetObject(slice.segment));
+      }
+    }
+  }
+}
+
+void KeyedRuns::Restore(ByteReader& header, const StateBlock& block) {
+  const auto stored = header.Read<StoredSlice>();
+  const uint64_t first_hash = std::max(stored.first_hash, uint64_t{block.key_groups.begin} << (64 - kKeyGroupBits));
+  const uint64_t last_hash = std::min(stored.last_hash, (uint64_t{block.key_groups.end} << (64 - kKeyGroupBits)) - 1);
+  if (first_hash > last_hash) return;
+  tiers_.resize(std::max<size_t>(tiers_.size(), stored.tier_index + 1));
+  std::deque<HashRun>& runs = tiers_[stored.tier_index].runs;
+  runs.resize(std::max<size_t>(runs.size(), stored.run_index + 1));
+  HashRun& run = runs[stored.run_index];
+  AddToTotals(*run.insert(std::ranges::upper_bound(run, first_hash, {}, &RunSlice::first_hash),
+                          {RunSegment::Open(stored.info, block.object, pages_), first_hash, last_hash}));
+  has_unloaded_segments_ = true;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "state/runs/run_prober.h"
+#include "state/runs/run_snapshot.h"
+
+namespace lockstep {
+
+// The part of a shard's keyed state that its operator has flushed from its mutable table: a multiset of entries in
+// immutable runs that are sorted by (hash, time). Only filters and block indexes must be in memory. No result depends
+// on flushes, merges or the division into shards. Not thread-safe. Calls may block, and throw as RunSegment does.
+//
+// Invariant: among entries with one hash, those of a higher tier, or of an earlier run in a tier, were added earlier.
+class KeyedRuns {
+ public:
+  explicit KeyedRuns(std::shared_ptr<PageAllocator> pages) : pages_(std::move(pages)) {}
+
+  bool IsEmpty() const { return size_.byte_count == 0; }
+  const RunsSize& size() const { return size_; }
+  int64_t max_time() const { return max_time_; }  // No entry has a greater time.
+
+  void AddRun(EntryBuffer entries);
+
+  // Calls `visit` with the entries of each probe, run by run from the oldest, and by time within a run. It may lower
+  // the probe's `max_time`, to end the search or to narrow it. The reads of all probes overlap.
+  void ProbeKeys(std::span<const RunProbe> probes, MatchVisitor visit);
+
+  // Calls `visit` with the entries of `probe` by time, and for equal times in the order in which they were added.
+  void ScanKey(const RunProbe& probe, absl::FunctionRef<void(const RunEntry& entry)> visit);
+
+  // Does the share of the pending merges that `added_entry_count` new entries of the mutable table pay for.
+  void ContinueMerges(size_t added_entry_count);
+
+  // No later probe has a clock below `clock`. Drops the segments whose entries have all expired.
+  void AdvanceExpiry(int64_t clock);
+
+  void Snapshot(const SegmentSink& add_segment) const;
+
+  // `header` is at the start of what Snapshot gave for `block`. The blocks of one snapshot come in their order.
+  void Restore(ByteReader& header, const StateBlock& block);
+
+ private:
+  struct Tier {
+    std::deque<HashRun> runs;  // From the oldest.
+    // The first kMergeFanIn runs are being merged into the last run of the next tier, which has the lower hashes.
+    bool is_merging = false;
+  };
+
+  // Calls `visit(run)` from the oldest run.
+  template <typename Visit>
+  void VisitRuns(const Visit& visit) {
+    for (auto tier = tiers_.rbegin(); tier != tiers_.rend(); ++tier) std::ranges::for_each(tier->runs, visit);
+  }
+
+  std::vector<SegmentPtr> ListSegments();
+  void LoadRestoredSegments();
+  bool StartMerge(size_t tier_index);
+  size_t MergeNextSegment(size_t tier_index);
+  void FinishChange();
+  void AddToTotals(const RunSlice& slice);
+
+  std::shared_ptr<PageAllocator> pages_;
+  std::vector<Tier> tiers_;
+  int64_t clock_ = kMinWatermark;
+  int64_t merge_credit_ = 0;  // In entries.
+  bool has_unloaded_segments_ = false;
+
+  RunsSize size_;
+  int64_t max_time_ = kMinWatermark;
+  int64_t next_expiry_time_ = kMaxWatermark;  // Of a segment.
+};
+
+}  // namespace lockstep

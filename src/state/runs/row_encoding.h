@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "types/column.h"
+
+// The stored form of a key or a value in a run. Each field is a varint, which is 0 for NULL and otherwise its size plus
+// 1, and then its bytes. A number omits its high zero bytes. Equal keys (CompareKeys) have equal bytes.
+namespace lockstep {
+
+inline constexpr size_t kMaxVarintSize = 10;
+
+// These two check no bounds, and advance their pointer.
+inline void StoreVarint(uint64_t value, char*& output) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+}
+
+inline uint64_t LoadVarint(const char*& input) {
+  uint64_t value = 0;
+  for (int shift = 0;; shift += 7) {
+    const auto byte = static_cast<uint8_t>(*input++);
+    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+    if (byte < 0x80) return value;
+  }
+}
+
+// The most bytes that EncodeRow writes, including those past its result.
+size_t GetMaxEncodedSize(std::span<const ColumnPtr> columns, size_t row);
+
+// Returns the end of the row's bytes.
+char* EncodeRow(std::span<const ColumnPtr> columns, size_t row, char* output);
+
+// Returns the leading fields of `rows` as columns with their own strings.
+std::vector<ColumnPtr> DecodeRows(std::span<const DataType> types, std::vector<std::string_view> rows);
+
+}  // namespace lockstep

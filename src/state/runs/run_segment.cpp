@@ -1,0 +1,150 @@
+#include "state/runs/run_segment.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "state/runs/entry_buffer.h"
+
+namespace lockstep {
+namespace {
+
+// The share of the buffer manager's capacity for filters.
+constexpr double kFilterShare = 0.5;
+
+class PageObject final : public StateObject {
+ public:
+  explicit PageObject(PagePtr page) : page_(std::move(page)) {}
+
+  uint64_t size() const override { return page_->size(); }
+
+  std::string ReadRange(uint64_t offset, uint64_t size) const override {
+    std::string bytes(size, '\0');
+    page_->ReadPart(offset, bytes);
+    return bytes;
+  }
+
+ private:
+  const PagePtr page_;
+};
+
+}  // namespace
+
+uint32_t ComputeBlockChecksum(std::string_view block) {
+  block.remove_prefix(sizeof(BlockHeader::checksum));
+  return static_cast<uint32_t>(XXH3_64bits(block.data(), block.size()));
+}
+
+double ComputeFilterShare(const BufferManager& manager) {
+  const auto unfolded_bytes = static_cast<double>(manager.GetReservedBytes(MemoryUse::kUnfoldedFilters) + 1);
+  return std::min(kFilterShare * static_cast<double>(manager.capacity()) / unfolded_bytes, 1.0);
+}
+
+RunSegment::RunSegment(const SegmentInfo& info, const StateObject& object, std::shared_ptr<PageAllocator> pages)
+    : info_(info),
+      object_(object),
+      pages_(std::move(pages)),
+      unfolded_filter_(pages_->manager(), MemoryUse::kUnfoldedFilters),
+      metadata_reservation_(pages_->manager(), MemoryUse::kRunMetadata) {
+  const uint64_t filter_offset = info.data_size + info.block_count * sizeof(BlockStart);
+  LOCKSTEP_CHECK(filter_offset < object.size(), "a filter is at offset {} of {}", filter_offset, object.size());
+  unfolded_filter_.Resize(object.size() - filter_offset);
+}
+
+SegmentPtr RunSegment::Open(const SegmentInfo& info, const std::shared_ptr<const StateObject>& object,
+                            const std::shared_ptr<PageAllocator>& pages) {
+  LOCKSTEP_CHECK(object != nullptr, "a segment of {} entries has no object", info.entry_count);
+  return {object, &object->GetOrCreateReader<RunSegment>(info, *object, pages)};
+}
+
+SegmentPtr RunSegment::Create(SegmentInfo info, std::string bytes, const std::shared_ptr<PageAllocator>& pages) {
+  const std::string metadata = bytes.substr(info.data_size);
+  info.metadata_checksum = XXH3_64bits(metadata.data(), metadata.size());
+  const PagePtr page = pages->CreatePage(std::move(bytes));
+  SegmentPtr segment = Open(info, std::make_shared<PageObject>(page), pages);
+  segment->ParseMetadata(metadata);
+  const MutexLock lock(segment->mutex_);
+  segment->page_ = page;
+  return segment;
+}
+
+RunSegment::MetadataPtr RunSegment::FindMetadata() const {
+  const MutexLock lock(mutex_);
+  return metadata_;
+}
+
+RunSegment::MetadataPtr RunSegment::LoadMetadata() {
+  if (MetadataPtr metadata = FindMetadata()) return metadata;
+  return ParseMetadata(object_.ReadRange(info_.data_size, object_.size() - info_.data_size));
+}
+
+RunSegment::MetadataPtr RunSegment::ParseMetadata(std::string_view bytes) {
+  if (XXH3_64bits(bytes.data(), bytes.size()) != info_.metadata_checksum) {
+    throw JobError("the checkpoint is corrupt: the index of a run of {} entries has a wrong checksum",
+                   info_.entry_count);
+  }
+  const size_t index_size = info_.block_count * sizeof(BlockStart);
+  Metadata metadata{std::vector<BlockStart>(info_.block_count), HashFilter(bytes.substr(index_size))};
+  bytes.copy(reinterpret_cast<char*>(metadata.block_starts.data()), index_size);
+  // KeyedRuns chooses the filters that get one more fold.
+  const double share = ComputeFilterShare(*pages_->manager());
+  while (metadata.filter.fold_count() < kMaxFoldCount && share * (2 << metadata.filter.fold_count()) <= 1) {
+    metadata.filter = metadata.filter.Fold();
+  }
+  return SetMetadata(std::move(metadata));
+}
+
+RunSegment::MetadataPtr RunSegment::SetMetadata(Metadata metadata) {
+  const MutexLock lock(mutex_);
+  metadata_reservation_.Resize(info_.block_count * sizeof(BlockStart) + metadata.filter.GetBytes().size());
+  return metadata_ = std::make_shared<const Metadata>(std::move(metadata));
+}
+
+void RunSegment::FoldFilter() {
+  const MetadataPtr metadata = LoadMetadata();
+  SetMetadata({metadata->block_starts, metadata->filter.Fold()});
+}
+
+PagePtr RunSegment::FindPage() const {
+  const MutexLock lock(mutex_);
+  return page_;
+}
+
+void RunSegment::Download() {
+  if (FindPage()) return;
+  std::string bytes = object_.ReadRange(0, info_.data_size);
+  VerifyBlocks(*LoadMetadata(), 0, info_.block_count, bytes);
+  PagePtr page = pages_->CreatePage(std::move(bytes));
+  const MutexLock lock(mutex_);
+  page_.swap(page);
+}
+
+size_t RunSegment::GetBlockOffset(const Metadata& metadata, size_t block_index) const {
+  if (block_index == info_.block_count) return info_.data_size;
+  return (metadata.block_starts[block_index].hash_and_offset & ~kRunHashMask) * kBlockAlignment;
+}
+
+void RunSegment::ReadBlocks(const Metadata& metadata, size_t begin, size_t end, std::string& output) const {
+  const size_t offset = GetBlockOffset(metadata, begin);
+  const size_t size = GetBlockOffset(metadata, end) - offset;
+  // The spill file has its own checksums.
+  if (const PagePtr page = FindPage()) {
+    output.resize(size);
+    return page->ReadPart(offset, output);
+  }
+  output = object_.ReadRange(offset, size);
+  VerifyBlocks(metadata, begin, end, output);
+}
+
+void RunSegment::VerifyBlocks(const Metadata& metadata, size_t begin, size_t end, std::string_view bytes) const {
+  for (ByteReader reader(bytes); begin < end; ++begin) {
+    const std::string_view block =
+        reader.ReadBytes(GetBlockOffset(metadata, begin + 1) - GetBlockOffset(metadata, begin));
+    if (LoadUnaligned<BlockHeader>(block.data()).checksum != ComputeBlockChecksum(block)) {
+      throw JobError("the checkpoint is corrupt: block {} of a run of {} entries has a wrong checksum", begin,
+                     info_.entry_count);
+    }
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,246 @@
+#include "state/runs/keyed_runs.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "state/runs/run_queue.h"
+
+namespace lockstep {
+namespace {
+
+struct ModelEntry {
+  int64_t time = 0;
+  int64_t expiry_time = 0;
+  std::string value;
+
+  auto operator<=>(const ModelEntry& other) const = default;
+};
+
+// A copy of an object, as a store has it.
+struct CopiedObject final : StateObject {
+  explicit CopiedObject(const StateObject& object) : bytes(object.ReadRange(0, object.size())) {}
+
+  uint64_t size() const override { return bytes.size(); }
+  std::string ReadRange(uint64_t offset, uint64_t size) const override {
+    read_bytes += size;
+    return bytes.substr(offset, size);
+  }
+
+  std::string bytes;
+  mutable size_t read_bytes = 0;
+};
+
+std::shared_ptr<PageAllocator> CreatePages(size_t capacity) {
+  return std::make_shared<PageAllocator>(std::make_shared<BufferManager>(capacity, CreateFileSpillDevice({})));
+}
+
+// Pairs of keys collide.
+uint64_t HashKeyNumber(uint64_t number) { return std::hash<std::string>()(std::to_string(number / 2)) & kRunHashMask; }
+
+template <typename Runs>
+void AppendSnapshot(const Runs& runs, bool copies_objects, std::vector<StateBlock>& blocks) {
+  runs.Snapshot([&](std::string_view description, const std::shared_ptr<const StateObject>& object) {
+    blocks.push_back({.header = std::string(description),
+                      .object = copies_objects ? std::make_shared<CopiedObject>(*object) : object});
+  });
+}
+
+template <typename Runs>
+Runs RestoreRuns(std::vector<StateBlock> blocks, KeyGroupRange key_groups,
+                 const std::shared_ptr<PageAllocator>& pages) {
+  Runs runs(pages);
+  for (StateBlock& block : blocks) {
+    ByteReader header(block.header);
+    block.key_groups = key_groups;
+    runs.Restore(header, block);
+  }
+  return runs;
+}
+
+// Divides the key groups evenly among `shard_count` new shards.
+template <typename Runs>
+void RescaleShards(uint32_t shard_count, bool copies_objects, const std::shared_ptr<PageAllocator>& pages,
+                   std::deque<Runs>& shards) {
+  std::vector<StateBlock> blocks;
+  for (const Runs& shard : shards) AppendSnapshot(shard, copies_objects, blocks);
+  shards.clear();
+  for (uint32_t begin = 0; begin < kKeyGroupCount; begin += kKeyGroupCount / shard_count) {
+    shards.push_back(RestoreRuns<Runs>(blocks, {begin, begin + kKeyGroupCount / shard_count}, pages));
+  }
+}
+
+size_t FindShard(uint64_t hash, size_t shard_count) { return GetKeyGroup(hash) * shard_count / kKeyGroupCount; }
+
+void AddKeys(uint64_t first_number, size_t count, int64_t expiry_time, KeyedRuns& runs) {
+  EntryBuffer entries;
+  for (uint64_t number = first_number; number < first_number + count; ++number) {
+    entries.AddEntry({HashKeyNumber(2 * number), 0, expiry_time, fmt::format("{:032}", number)});
+  }
+  runs.AddRun(std::move(entries));
+  runs.ContinueMerges(count);
+}
+
+size_t CountMatches(uint64_t number, KeyedRuns& runs) {
+  const std::string key = fmt::format("{:032}", number);
+  const RunProbe probe{HashKeyNumber(2 * number), key};
+  size_t match_count = 0;
+  runs.ProbeKeys({&probe, 1}, [&](size_t /*index*/, const RunEntry& /*entry*/) { ++match_count; });
+  return match_count;
+}
+
+TEST(KeyedRunsTest, ProbesEqualAModelThroughMergesExpiryAndRescaling) {
+  size_t match_count = 0;
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    const auto draw = [&](int64_t bound) { return static_cast<int64_t>(random() % bound); };
+    const auto draw_key = [&] { return draw(4) == 0 ? draw(3) : draw(2000); };
+    const auto pages = CreatePages(seed % 2 == 0 ? 0 : 1 << 20);
+    const int64_t lifetime = std::array<int64_t, 3>{12, 60, 100000}[seed % 3];
+    std::deque<KeyedRuns> shards(1, KeyedRuns(pages));
+    std::map<std::string, std::vector<ModelEntry>> model;
+    for (int64_t clock = 0; clock < 150; ++clock) {
+      std::vector<EntryBuffer> buffers(shards.size());
+      for (int64_t count = draw(150); count > 0; --count) {
+        const int64_t number = draw_key();
+        const std::string key = std::to_string(number);
+        const ModelEntry& entry = model[key].emplace_back(
+            ModelEntry{clock - draw(20), clock + lifetime - draw(3),
+                       std::to_string(random()) + std::string(draw(500) == 0 ? draw(80000) : draw(60), 'v')});
+        buffers[FindShard(HashKeyNumber(number), shards.size())].AddEntry(
+            {HashKeyNumber(number), entry.time, entry.expiry_time, key, entry.value});
+      }
+      for (size_t index = 0; index < shards.size(); ++index) {
+        shards[index].AddRun(std::move(buffers[index]));
+        shards[index].AdvanceExpiry(clock);
+        shards[index].ContinueMerges(draw(60) / shards.size());
+      }
+      if (draw(15) == 0) RescaleShards(1 << draw(3), draw(2) == 0, pages, shards);
+
+      const size_t shard_index = draw(std::ssize(shards));
+      std::deque<std::string> keys;
+      std::vector<RunProbe> probes;
+      for (int64_t count = draw(10) == 0 ? 300 : 10; count > 0; --count) {
+        const int64_t number = draw_key();
+        if (FindShard(HashKeyNumber(number), shards.size()) != shard_index) continue;
+        const int64_t min_time = draw(clock + 30) - 30;
+        probes.push_back({HashKeyNumber(number), keys.emplace_back(std::to_string(number)), min_time,
+                          min_time + draw(number < 3 ? 15 : 200), clock + draw(3)});
+      }
+      std::vector<std::vector<ModelEntry>> probed(probes.size());
+      shards[shard_index].ProbeKeys(probes, [&](size_t index, const RunEntry& entry) {
+        probed[index].push_back({entry.time, entry.expiry_time, std::string(entry.value)});
+      });
+      for (size_t index = 0; index < probes.size(); ++index) {
+        const RunProbe& probe = probes[index];
+        std::vector<ModelEntry> expected;
+        std::ranges::copy_if(model[keys[index]], std::back_inserter(expected), [&](const ModelEntry& entry) {
+          return entry.time >= probe.min_time && entry.time <= probe.max_time && entry.expiry_time > probe.clock;
+        });
+        std::ranges::stable_sort(expected, {}, &ModelEntry::time);
+        std::ranges::stable_sort(probed[index], {}, &ModelEntry::time);
+        ASSERT_EQ(probed[index], expected);
+        std::vector<ModelEntry> scanned;
+        shards[shard_index].ScanKey(probe, [&](const RunEntry& entry) {
+          scanned.push_back({entry.time, entry.expiry_time, std::string(entry.value)});
+        });
+        ASSERT_EQ(scanned, expected);
+        match_count += expected.size();
+      }
+    }
+  }
+  EXPECT_GT(match_count, 100000);
+}
+
+TEST(KeyedRunsTest, ExpiryBoundsTheSizeAndEachEntryIsWrittenThreeTimes) {
+  constexpr int64_t kLifetime = 256;
+  constexpr size_t kKeyCount = 500;
+  constexpr size_t kRunBytes = kKeyCount * (32 + sizeof(int64_t));
+  const auto pages = CreatePages(0);
+  KeyedRuns runs(pages);
+  for (int64_t clock = 0; clock < 4 * kLifetime; ++clock) {
+    runs.AdvanceExpiry(clock);
+    AddKeys(clock * kKeyCount, kKeyCount, clock + kLifetime, runs);
+    ASSERT_LE(runs.size().entry_count, kKeyCount * kLifetime * 4 / 3);
+  }
+  EXPECT_LE(pages->written_bytes(), 4 * (4 * kLifetime * kRunBytes));
+  runs.AdvanceExpiry(5 * kLifetime);
+  EXPECT_TRUE(runs.IsEmpty());
+  EXPECT_EQ(pages->manager()->GetReservedBytes(MemoryUse::kRunMetadata), 0);
+}
+
+TEST(KeyedRunsTest, FiltersShrinkToFitTheCapacity) {
+  constexpr size_t kCapacity = 200000;
+  const auto pages = CreatePages(kCapacity);
+  KeyedRuns runs(pages);
+  for (uint64_t number = 0; number < 200000; number += 10000) AddKeys(number, 10000, kMaxWatermark, runs);
+  EXPECT_GT(pages->manager()->GetReservedBytes(MemoryUse::kUnfoldedFilters), 2 * kCapacity);
+  EXPECT_LT(pages->manager()->GetReservedBytes(MemoryUse::kRunMetadata), kCapacity * 4 / 5);
+  for (uint64_t number = 0; number < 220000; number += 97) ASSERT_EQ(CountMatches(number, runs), number < 200000);
+}
+
+TEST(KeyedRunsTest, RestoreReadsOnlyWhatAProbeNeedsAndDetectsCorruption) {
+  const auto pages = CreatePages(8 << 20);
+  KeyedRuns runs(pages);
+  AddKeys(0, 100000, kMaxWatermark, runs);
+  std::vector<StateBlock> blocks;
+  AppendSnapshot(runs, /*copies_objects=*/true, blocks);
+  const uint32_t begin = GetKeyGroup(HashKeyNumber(0)) / 16384 * 16384;
+  auto restored = RestoreRuns<KeyedRuns>(blocks, {begin, begin + 16384}, pages);
+  EXPECT_EQ(CountMatches(0, restored), 1);
+  size_t read_bytes = 0;
+  for (const StateBlock& block : blocks) read_bytes += dynamic_cast<const CopiedObject&>(*block.object).read_bytes;
+  EXPECT_LT(read_bytes, runs.size().byte_count / 40);
+
+  for (const bool corrupts_filter : {false, true}) {
+    std::vector<StateBlock> corrupt_blocks = blocks;
+    for (StateBlock& block : corrupt_blocks) {
+      const auto object = std::make_shared<CopiedObject>(*block.object);
+      const size_t data_size =
+          LoadUnaligned<SegmentInfo>(&block.header[block.header.size() - sizeof(SegmentInfo)]).data_size;
+      for (size_t offset = 20; offset < data_size && !corrupts_filter; offset += kBlockAlignment)
+        ++object->bytes[offset];
+      if (corrupts_filter) ++object->bytes.back();
+      block.object = object;
+    }
+    auto corrupt_runs = RestoreRuns<KeyedRuns>(corrupt_blocks, {}, pages);
+    EXPECT_THROW(CountMatches(0, corrupt_runs), JobError);
+  }
+}
+
+TEST(RunQueueTest, ReturnsEachEntryOnceInOrderThroughRescaling) {
+  std::mt19937_64 random(1);
+  const auto draw = [&](int64_t bound) { return static_cast<int64_t>(random() % bound); };
+  const auto pages = CreatePages(0);
+  std::deque<RunQueue> shards;
+  shards.emplace_back(pages);
+  std::map<uint64_t, std::multiset<std::pair<int64_t, int64_t>>>
+      model;  // By hash: the time and the negated run number.
+  for (int64_t clock = 0; clock < 400; ++clock) {
+    std::vector<EntryBuffer> buffers(shards.size());
+    for (int64_t count = clock < 300 ? draw(1500) : 0; count > 0; --count) {
+      const uint64_t hash = HashKeyNumber(draw(200));
+      const int64_t time = model[hash].emplace(clock + draw(50) - 25, -clock)->first;
+      buffers[FindShard(hash, shards.size())].AddEntry({.hash = hash, .time = time, .value = std::to_string(-clock)});
+    }
+    for (size_t index = 0; index < shards.size(); ++index) {
+      shards[index].AddRun(std::move(buffers[index]));
+      for (int64_t count = draw(20); count > 0; --count) {
+        shards[index].PopEntries(clock, 1 + draw(2000)).VisitEntries([&](const RunEntry& entry) {
+          ASSERT_FALSE(model[entry.hash].empty());
+          const auto [time, number] = model[entry.hash].extract(model[entry.hash].begin()).value();
+          ASSERT_TRUE(entry.time == time && time <= clock && entry.value == std::to_string(number));
+          ASSERT_EQ(FindShard(entry.hash, shards.size()), index);
+        });
+      }
+    }
+    if (draw(10) == 0) RescaleShards(1 << draw(3), draw(2) == 0, pages, shards);
+  }
+  for (const auto& [hash, entries] : model) EXPECT_TRUE(entries.empty());
+  for (const RunQueue& shard : shards) EXPECT_EQ(shard.size().byte_count, 0);
+}
+
+}  // namespace
+}  // namespace lockstep
