@@ -1,8 +1,8 @@
 #include "runtime/exchange/operator_ring.h"
 
-#include <absl/numeric/int128.h>
-
 #include <algorithm>
+
+#include "runtime/exchange/batch_order.h"
 
 namespace lockstep {
 namespace {
@@ -11,17 +11,6 @@ namespace {
 constexpr int kMaxMemberCount = 16;
 
 }  // namespace
-
-void WatermarkSpan::Advance(int64_t watermark) {
-  if (watermark <= end) return;
-  if (end == kMinWatermark) {
-    begin = end = watermark;
-    return;
-  }
-  // The last epoch's cut says nothing about its rows, so it is assumed to be as long as the one before.
-  const absl::int128 extrapolated_end = std::min(absl::int128(end) * 2 - begin, absl::int128(kMaxWatermark));
-  begin = std::exchange(end, watermark == kMaxWatermark ? static_cast<int64_t>(extrapolated_end) : watermark);
-}
 
 OperatorRing::OperatorRing(const Topology& topology, uint32_t owner_key_group) {
   const int owner_node = topology.key_groups.FindOwner(owner_key_group);
@@ -39,18 +28,25 @@ OperatorRing::OperatorRing(const Topology& topology, uint32_t owner_key_group) {
   }
 }
 
-std::vector<Batch> OperatorRing::SplitRows(const Batch& rows, WatermarkSpan span,
+size_t OperatorRing::FindMember(const OrderKey& key, const EpochSpan& span) const {
+  size_t member = 0;
+  while (member + 1 < key_groups_.size() && key >= span.GetQuantile(member + 1, key_groups_.size())) ++member;
+  return member;
+}
+
+bool OperatorRing::IsOwnKey(const OrderKey& key, const EpochSpan& span) const {
+  return key_groups_[FindMember(key, span)] == own_key_group_;
+}
+
+std::vector<Batch> OperatorRing::SplitRows(const Batch& rows, const EpochSpan& span,
                                            std::span<const KeyGroupRange> ranges) const {
-  const std::span watermarks(rows.order.watermarks->data<int64_t>(), rows.row_count);
   std::vector<std::vector<BatchSlice>> slices(ranges.size());
-  size_t begin_row = 0;
-  for (size_t member = 0; member < key_groups_.size(); ++member) {
-    const auto end_watermark = static_cast<int64_t>(span.begin + (absl::int128(span.end) - span.begin) * (member + 1) /
-                                                                     absl::int128(key_groups_.size()));
-    const size_t end_row = member + 1 == key_groups_.size()
-                               ? rows.row_count
-                               : std::ranges::lower_bound(watermarks, end_watermark) - watermarks.begin();
-    if (end_row == begin_row) continue;
+  for (size_t begin_row = 0; begin_row < rows.row_count;) {
+    const size_t member = FindMember(GetOrderKey(rows, begin_row), span);
+    size_t end_row = rows.row_count;
+    if (member + 1 < key_groups_.size()) {
+      end_row = FindFirstRowNotBelow({&rows, begin_row, end_row}, span.GetQuantile(member + 1, key_groups_.size()));
+    }
     const auto range = std::ranges::upper_bound(ranges, key_groups_[member], {}, &KeyGroupRange::end);
     slices.at(range - ranges.begin()).push_back({&rows, std::exchange(begin_row, end_row), end_row});
   }

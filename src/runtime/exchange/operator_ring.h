@@ -4,24 +4,16 @@
 #include <span>
 #include <vector>
 
+#include "runtime/exchange/epoch_span.h"
 #include "runtime/exchange/topology.h"
 #include "types/batch.h"
 #include "types/order_key.h"
 
 namespace lockstep {
 
-// An estimate of the watermarks of one epoch's rows. It must be equal on all nodes; an error only unbalances a ring.
-struct WatermarkSpan {
-  int64_t begin = kMinWatermark;
-  int64_t end = kMinWatermark;
-
-  // Moves on to the epoch whose cut has `watermark`.
-  void Advance(int64_t watermark);
-};
-
 // The nodes that take turns to run an operator that has one instance and needs every row in order, such as a global sum
 // of DOUBLE. One node could not receive and merge the rows of a large cluster. So each member gets one range of an
-// epoch's watermarks, and the operator's state passes from member to member. The last member is the operator's owner:
+// epoch's order keys, and the operator's state passes from member to member. The last member is the operator's owner:
 // it alone fires windows and takes snapshots, and it passes the state to the first member for the next epoch.
 class OperatorRing {
  public:
@@ -32,10 +24,15 @@ class OperatorRing {
   bool is_owner() const { return own_key_group_ == key_groups_.back(); }
   int next_node() const { return next_node_; }
 
-  // Returns for each of `ranges` the `rows` of the members in it. `rows` ascend by watermark.
-  std::vector<Batch> SplitRows(const Batch& rows, WatermarkSpan span, std::span<const KeyGroupRange> ranges) const;
+  // Returns for each of `ranges` the `rows` of the members in it. `rows` ascend by order key.
+  std::vector<Batch> SplitRows(const Batch& rows, const EpochSpan& span, std::span<const KeyGroupRange> ranges) const;
+
+  // Whether SplitRows gives a row with `key` to this node.
+  bool IsOwnKey(const OrderKey& key, const EpochSpan& span) const;
 
  private:
+  size_t FindMember(const OrderKey& key, const EpochSpan& span) const;
+
   std::vector<uint32_t> key_groups_;  // One of each member, in the order of their turns.
   std::optional<uint32_t> own_key_group_;
   int next_node_ = -1;

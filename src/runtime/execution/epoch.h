@@ -18,7 +18,7 @@ struct Epoch {
   // These do not change after the start, so tasks may read them.
   EpochPlan plan;
   Duration start_time{};
-  std::map<int, WatermarkSpan> spans;  // By source index.
+  std::map<int, EpochSpan> spans;  // By source index.
 
   // By operator index: the rows that wait for the operator, and those that wait for their second hop.
   std::map<int, std::vector<RoutedBatch>> input_batches LOCKSTEP_CONTROL_STATE;

@@ -106,7 +106,16 @@ void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
   epoch.collector = plan.is_checkpoint ? std::move(collector_) : collector_;
   epoch.start_time = scheduler_.GetTime();
   epoch.snapshot.partitions = std::move(input.partition_states);
-  for (const int index : graph_.source_indexes()) spans_[index].Advance(input.watermarks[index]);
+  for (const int index : graph_.source_indexes()) {
+    std::vector<StepSpan>& steps = input.tables[index].steps;
+    const int table_index = graph_.GetStep<SourceStep>(index).table->table_index;
+    const int64_t end_id = MakePartitionId(table_index, 0) + context_.operator_context.partition_counts[table_index];
+    for (StepSpan& step : steps) {
+      step.begin_partition_id = std::clamp(step.begin_partition_id, MakePartitionId(table_index, 0), end_id);
+      step.end_partition_id = std::clamp(step.end_partition_id, step.begin_partition_id, end_id);
+    }
+    spans_[index].Advance(input.watermarks[index], steps);
+  }
   epoch.spans = spans_;
   StartAuditTask(epoch);
   for (const int index : graph_.source_indexes()) {

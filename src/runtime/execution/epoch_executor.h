@@ -76,7 +76,7 @@ class EpochExecutor {
   uint64_t finished_epoch_count_ LOCKSTEP_CONTROL_STATE = 0;
   uint64_t next_checkpoint_id_ LOCKSTEP_CONTROL_STATE;
   std::shared_ptr<OutputCollector> collector_ LOCKSTEP_CONTROL_STATE;  // For the next checkpoint.
-  std::map<int, WatermarkSpan> spans_ LOCKSTEP_CONTROL_STATE;          // Of the last started epoch.
+  std::map<int, EpochSpan> spans_ LOCKSTEP_CONTROL_STATE;              // Of the last started epoch.
   uint8_t report_flags_ LOCKSTEP_CONTROL_STATE = EpochReport::kIsUnfinished;
   bool is_output_blocked_ LOCKSTEP_CONTROL_STATE = false;
 

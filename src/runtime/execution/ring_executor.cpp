@@ -20,12 +20,17 @@ void RingExecutor::AddQueueTimes(QueueTimes& times) const {
 }
 
 bool RingExecutor::StartInput(ShardSlot& slot) {
+  Epoch& epoch = *slot.queue.front().epoch;
+  for (const RoutedBatch& batch : slot.queue.front().batches) {
+    LOCKSTEP_CHECK(layout_.ring->IsOwnKey(batch.first_key(), epoch.spans.at(layout_.producer_indexes.front())),
+                   "another node divides epoch {} differently for the ring of operator {}", epoch.number,
+                   operator_index_);
+  }
   if (slot.queue.front().batches.size() > step_.inputs.front().streams.size()) {
     StartMerge(slot);
     return true;
   }
   if (!state_) return false;
-  Epoch& epoch = *slot.queue.front().epoch;
   slot.runner.shard().SetWatermark(epoch.progress.GetInputWatermark(operator_index_));
   auto take_turn = [this, &epoch, &runner = slot.runner, state = *std::exchange(state_, std::nullopt),
                     run = layout_.ring->is_owner() ? PrepareStep(slot) : PrepareFold(slot)](Router& router) mutable {

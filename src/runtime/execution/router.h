@@ -71,7 +71,7 @@ class Router {
     FlowLimits limits;
     RowSpiller& row_spiller;
     uint64_t epoch_number;
-    const std::map<int, WatermarkSpan>& spans;  // By source index.
+    const std::map<int, EpochSpan>& spans;  // By source index.
   };
 
   // `encoders` belongs to the task's worker.

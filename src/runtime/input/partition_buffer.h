@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/epoch_messages.h"
+#include "runtime/exchange/epoch_span.h"
 #include "runtime/input/table_decoder.h"
 #include "runtime/snapshot.h"
 
@@ -41,6 +42,8 @@ struct TableEpoch {
   std::vector<WatermarkOverride> overrides;  // With every outlier, also one that the records alone determine.
   std::vector<std::pair<int64_t, MalformedRecord>> malformed_records;  // With their partition ids.
   bool is_append_order = false;                                        // The records then determine all outliers.
+  // In append order: the steps in which any node has rows. Their bounds can lie outside the table's partition ids.
+  std::vector<StepSpan> steps;
 };
 
 // The decoded rows of one partition that no cut has passed yet. A subclass assigns their order keys. Not thread-safe.

@@ -38,6 +38,18 @@ std::vector<int> MakeFrozenKey(std::vector<int> followed_tables, int table_index
   return followed_tables;
 }
 
+std::vector<StepSpan> ListStepSpans(const OrderKey& previous_cut, const PipelinePlan& plan,
+                                    std::span<const int64_t> step_numbers) {
+  std::vector<StepSpan> spans;
+  for (size_t index = 0; index < plan.steps.size(); ++index) {
+    const StepSummary& summary = plan.steps[index];
+    if (!summary.has_rows) continue;
+    spans.push_back({step_numbers[index], summary.step == previous_cut.rank ? previous_cut.partition_id : 0,
+                     summary.step == plan.cut.rank ? plan.cut.partition_id : INT64_MAX});
+  }
+  return spans;
+}
+
 }  // namespace
 
 std::vector<StepMerger> StepMerger::CreateAll(const DataflowGraph& graph,
@@ -184,6 +196,10 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
     const PipelinePlan& pipeline = plan.pipelines[table.pipeline_index];
     LabelSlices(table, pipeline.steps, step_numbers[table_index], epochs);
     TableProgress& progress = table.progress;
+    for (const Output& output : outputs_) {
+      if (output.table_index != table_index) continue;
+      epochs[output.source_index].steps = ListStepSpans(progress.cut, pipeline, step_numbers[table_index]);
+    }
     LOCKSTEP_CHECK(pipeline.cut >= progress.cut, "the cut of table {} returns from step {} to {}", table_index,
                    progress.cut.rank, pipeline.cut.rank);
     progress.cut = pipeline.cut;
