@@ -34,7 +34,10 @@ TEST(LaneCodecTest, WritesLittleEndianDistancesWithEveryInstructionSet) {
         bytes.append(kLanePadding, '\xff');
         ByteReader reader(bytes);
         std::vector<int64_t> decoded_values(count);
-        ReadLane(reader, decoded_values);
+        const Lane lane = Lane::Parse(reader, decoded_values.size());
+        const size_t middle = decoded_values.size() / 2;
+        lane.Decode(middle, decoded_values.size() - middle, &decoded_values[middle]);
+        lane.Decode(0, middle, decoded_values.data());
         EXPECT_EQ(decoded_values, values);
         EXPECT_EQ(reader.remaining().size(), kLanePadding);
       }

@@ -56,28 +56,39 @@ DataType ReadType(ByteReader& reader, int depth = 0) {
   return type;
 }
 
-std::unique_ptr<int64_t[]> ReadLaneValues(ByteReader& reader, size_t count) {
-  auto values = std::make_unique_for_overwrite<int64_t[]>(count);
-  ReadLane(reader, {values.get(), count});
-  return values;
+// Calls `consume` with the index from 0 and the value of each of the `count` values of `lane` from `begin`.
+template <typename Consume>
+void ForEachLaneValue(const Lane& lane, size_t begin, size_t count, Consume consume) {
+  std::array<int64_t, 512> values;
+  for (size_t offset = 0; offset < count; offset += values.size()) {
+    const size_t block_size = std::min(values.size(), count - offset);
+    lane.Decode(begin + offset, block_size, values.data());
+    for (size_t index = 0; index < block_size; ++index) consume(offset + index, values[index]);
+  }
 }
 
-void ReadStrings(ByteReader& reader, std::span<StringRef> strings) {
-  const auto sizes = ReadLaneValues(reader, strings.size());
-  size_t total_size = 0;
-  const auto is_shared = [&](size_t row) { return sizes[row] < 0 && sizes[row] >= -static_cast<int64_t>(row); };
-  for (size_t row = 0; row < strings.size(); ++row) {
-    if (!is_shared(row)) total_size += sizes[row] = static_cast<uint32_t>(sizes[row]);
+bool IsSharedString(size_t row, int64_t size) { return size < 0 && size >= -static_cast<int64_t>(row); }
+
+// Returns the end of the strings' bytes, which start at `bytes`.
+const char* ReadStrings(const Lane& sizes, size_t begin, const char* bytes, std::span<StringRef> strings) {
+  if (sizes.IsConstant() && sizes.min_value() >= 0) {
+    const size_t size = static_cast<uint32_t>(sizes.min_value());
+    for (StringRef& text : strings) text = StringRef::FromPaddedText({std::exchange(bytes, bytes + size), size});
+    return bytes;
   }
-  const char* cursor = reader.ReadBytes(total_size).data();
-  for (size_t row = 0; row < strings.size(); ++row) {
-    if (is_shared(row)) [[unlikely]] {
-      strings[row] = strings[row - static_cast<size_t>(-sizes[row])];
-      continue;
+  ForEachLaneValue(sizes, begin, strings.size(), [&bytes, begin, strings](size_t index, int64_t size) {
+    if (IsSharedString(begin + index, size)) [[unlikely]] {
+      strings[index] = strings[index + size];
+      return;
     }
-    strings[row] = StringRef::FromPaddedText({cursor, static_cast<size_t>(sizes[row])});
-    cursor += sizes[row];
-  }
+    strings[index] = StringRef::FromPaddedText({bytes, static_cast<uint32_t>(size)});
+    bytes += static_cast<uint32_t>(size);
+  });
+  return bytes;
+}
+
+size_t GetOrderSlot(ColumnPtr RowOrder::* member) {
+  return std::ranges::find(kOrderColumns, member) - kOrderColumns.begin();
 }
 
 // Encodes the `Rows`, a range of indexes, of each column of a batch.
@@ -191,35 +202,6 @@ class BatchWriter {
   const bool shares_strings_;
 };
 
-ColumnPtr ReadColumn(ByteReader& reader, size_t count, const std::shared_ptr<const std::string>& buffer) {
-  auto column = std::make_shared<Column>(ReadType(reader), count);
-  const auto read_flags = [&](uint8_t* flags) {
-    const auto values = ReadLaneValues(reader, count);
-    std::transform(values.get(), values.get() + count, flags, [](int64_t flag) { return flag & 1; });
-  };
-  if (reader.Read<uint8_t>() != 0) read_flags(column->GetMutableNulls());
-  VisitStorage(column->storage(), [&]<typename T>() {
-    T* elements = column->mutable_data<T>();
-    if constexpr (std::is_same_v<T, StringRef>) {
-      ReadStrings(reader, {elements, count});
-      column->RetainBuffer(buffer);
-    } else if constexpr (std::is_same_v<T, double>) {
-      ReadDoubleLane(reader, {elements, count});
-    } else if constexpr (std::is_same_v<T, int64_t>) {
-      ReadLane(reader, {elements, count});
-    } else if constexpr (sizeof(T) == 1) {
-      read_flags(elements);
-    } else {
-      for (size_t offset = 0; offset < sizeof(T); offset += kWordSize) {
-        char* words = reinterpret_cast<char*>(elements) + offset;
-        const auto values = ReadLaneValues(reader, count);
-        for (size_t row = 0; row < count; ++row) std::memcpy(words + row * sizeof(T), &values[row], kWordSize);
-      }
-    }
-  });
-  return column;
-}
-
 }  // namespace
 
 void WriteBatch(const Batch& batch, std::string& output) {
@@ -257,19 +239,82 @@ EncodedBuffer::EncodedBuffer(std::string bytes) : size_(bytes.size()) {
   padded_bytes_ = std::make_shared<const std::string>(std::move(bytes));
 }
 
-Batch EncodedBuffer::ReadBatch(ByteReader& reader) const {
-  Batch batch{.row_count = reader.ReadVarint()};
-  if (batch.row_count == 0) return batch;
-  if (batch.row_count > kMaxRowCount) throw JobError("malformed data: a batch has {} rows", batch.row_count);
-  for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
-    batch.columns.push_back(ReadColumn(reader, batch.row_count, padded_bytes_));
-  }
+Batch EncodedBuffer::ReadBatch(ByteReader& reader) const { return BatchReader(*this, reader).ReadAllRows(); }
+
+BatchReader::BatchReader(const EncodedBuffer& buffer, ByteReader& reader)
+    : bytes_(buffer.padded_bytes_), row_count_(reader.ReadVarint()) {
+  if (row_count_ == 0) return;
+  if (row_count_ > kMaxRowCount) throw JobError("malformed data: a batch has {} rows", row_count_);
+  const uint64_t column_count = reader.ReadVarint();
+  columns_.reserve(std::min<uint64_t>(column_count, reader.remaining().size() / kWordSize) + 1);
+  for (size_t index = 0; index < column_count; ++index) ParseColumn(reader, BatchBuilder::kFirstDataSlot + index);
   for (const auto member : kFlaggedOrderColumns) {
     const auto flag = reader.Read<uint8_t>();
-    if (flag != 0) batch.order.*member = ReadColumn(reader, batch.row_count, padded_bytes_);
-    if (flag == kHasStepNumbers) batch.order.step_numbers = ReadColumn(reader, batch.row_count, padded_bytes_);
+    if (flag != 0) ParseColumn(reader, GetOrderSlot(member));
+    if (flag == kHasStepNumbers) ParseColumn(reader, GetOrderSlot(&RowOrder::step_numbers));
   }
-  return batch;
+}
+
+void BatchReader::ParseColumn(ByteReader& reader, size_t slot) {
+  EncodedColumn& column = columns_.emplace_back(slot, ReadType(reader));
+  if (reader.Read<uint8_t>() != 0) column.nulls = Lane::Parse(reader, row_count_);
+  const Storage storage = GetStorage(column.type);
+  column.lanes[0] =
+      storage == Storage::kDouble ? Lane::ParseDoubles(reader, row_count_) : Lane::Parse(reader, row_count_);
+  if (storage == Storage::kInt128 || storage == Storage::kTimestamp) column.lanes[1] = Lane::Parse(reader, row_count_);
+  if (storage == Storage::kString) column.next_string = reader.ReadBytes(SumStringSizes(column.lanes[0])).data();
+}
+
+size_t BatchReader::SumStringSizes(const Lane& sizes) {
+  if (sizes.IsConstant() && sizes.min_value() >= 0) return row_count_ * static_cast<uint32_t>(sizes.min_value());
+  size_t total_size = 0;
+  size_t shared_count = 0;
+  ForEachLaneValue(sizes, 0, row_count_, [&](size_t row, int64_t size) {
+    IsSharedString(row, size) ? ++shared_count : total_size += static_cast<uint32_t>(size);
+  });
+  has_shared_strings_ |= shared_count != 0;
+  return total_size;
+}
+
+void BatchReader::ReadRows(size_t count, BatchBuilder& builder) {
+  LOCKSTEP_CHECK(next_row_ + count <= row_count_ && (count == row_count_ || !has_shared_strings_),
+                 "cannot read {} rows from row {} of {}", count, next_row_, row_count_);
+  for (EncodedColumn& column : columns_) {
+    ReadColumn(column, count, builder.GetColumn(column.slot, column.type), builder.next_row());
+  }
+  builder.FinishPiece(count);
+  next_row_ += count;
+}
+
+Batch BatchReader::ReadAllRows() {
+  BatchBuilder builder(row_count_);
+  ReadRows(row_count_, builder);
+  return std::move(builder).Finish();
+}
+
+void BatchReader::ReadColumn(EncodedColumn& source, size_t count, Column& target, size_t target_row) const {
+  const auto read_flags = [&](const Lane& lane, uint8_t* flags) {
+    ForEachLaneValue(lane, next_row_, count, [flags](size_t index, int64_t flag) { flags[index] = flag & 1; });
+  };
+  if (source.nulls) read_flags(*source.nulls, target.GetMutableNulls() + target_row);
+  VisitStorage(target.storage(), [&]<typename T>() {
+    T* elements = target.mutable_data<T>() + target_row;
+    if constexpr (std::is_same_v<T, StringRef>) {
+      source.next_string = ReadStrings(source.lanes[0], next_row_, source.next_string, {elements, count});
+      target.RetainBuffer(bytes_);
+    } else if constexpr (sizeof(T) == kWordSize) {
+      source.lanes[0].Decode(next_row_, count, elements);
+    } else if constexpr (sizeof(T) == 1) {
+      read_flags(source.lanes[0], elements);
+    } else {
+      for (size_t word = 0; word < source.lanes.size(); ++word) {
+        char* words = reinterpret_cast<char*>(elements) + word * kWordSize;
+        ForEachLaneValue(source.lanes[word], next_row_, count, [words](size_t index, int64_t value) {
+          std::memcpy(words + index * sizeof(T), &value, kWordSize);
+        });
+      }
+    }
+  });
 }
 
 }  // namespace lockstep

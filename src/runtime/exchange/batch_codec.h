@@ -1,9 +1,14 @@
 #pragma once
 
+#include <array>
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "common/bytes.h"
+#include "runtime/exchange/batch_builder.h"
+#include "runtime/exchange/lane_codec.h"
 #include "types/batch.h"
 
 // The binary form of a batch, for frames, spill files and checkpoints. docs/checkpoint-format.md describes it.
@@ -33,8 +38,45 @@ class EncodedBuffer {
   static size_t ReadRowCount(ByteReader reader) { return reader.ReadVarint(); }
 
  private:
+  friend class BatchReader;
+
   size_t size_;
   std::shared_ptr<const std::string> padded_bytes_;
+};
+
+// Decodes the rows of one batch, a range at a time, straight into the columns that need them. It keeps the bytes alive.
+class BatchReader {
+ public:
+  // Skips the batch in `reader`, which reads from the bytes of `buffer`. Throws JobError for malformed bytes.
+  BatchReader(const EncodedBuffer& buffer, ByteReader& reader);
+
+  size_t row_count() const { return row_count_; }
+  // Its rows must then be read in one call.
+  bool has_shared_strings() const { return has_shared_strings_; }
+
+  // Appends the next `count` rows to `builder`.
+  void ReadRows(size_t count, BatchBuilder& builder);
+  // Call it instead of ReadRows.
+  Batch ReadAllRows();
+
+ private:
+  struct EncodedColumn {
+    size_t slot = 0;  // In a BatchBuilder.
+    DataType type;
+    std::optional<Lane> nulls;
+    std::array<Lane, 2> lanes;          // One for each word of an element, or the sizes of strings.
+    const char* next_string = nullptr;  // The bytes of the next row's string.
+  };
+
+  void ParseColumn(ByteReader& reader, size_t slot);
+  size_t SumStringSizes(const Lane& sizes);
+  void ReadColumn(EncodedColumn& source, size_t count, Column& target, size_t target_row) const;
+
+  std::shared_ptr<const void> bytes_;
+  size_t row_count_;
+  size_t next_row_ = 0;
+  bool has_shared_strings_ = false;
+  std::vector<EncodedColumn> columns_;
 };
 
 }  // namespace lockstep

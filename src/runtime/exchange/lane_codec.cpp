@@ -79,18 +79,6 @@ void VisitWidth(size_t width, Function function) {
   if constexpr (kMaxWidth != 0) VisitWidth<kMaxWidth - 1>(width, function);
 }
 
-void ReadWords(ByteReader& reader, size_t count, void* output) {
-  const auto header = reader.Read<uint8_t>();
-  const size_t width = header & 15;
-  const int shift = (header >> 4) * 4;
-  if (width > kWordSize) throw JobError("malformed data: a lane is {} bytes wide", width);
-  const auto base = reader.Read<uint64_t>();
-  const char* input = reader.ReadBytes(count * width).data();
-  VisitWidth(width, [&]<size_t kWidth>() {
-    UnpackValues<kWidth>(input, count, base, shift, static_cast<char*>(output), BlockByteIndexes());
-  });
-}
-
 struct LaneSummary {
   int64_t min_value;
   int64_t max_value;
@@ -159,8 +147,6 @@ void WriteLane(std::span<const int64_t> values, std::string& output) {
   });
 }
 
-void ReadLane(ByteReader& reader, std::span<int64_t> values) { ReadWords(reader, values.size(), values.data()); }
-
 void WriteDoubleLane(std::span<int64_t> bits, std::string& output) {
   if (const std::optional<size_t> exponent = ConvertToDecimals(bits)) {
     ByteWriter(output).Write(static_cast<uint8_t>(*exponent << 4 | kDecimalMarker));
@@ -168,15 +154,34 @@ void WriteDoubleLane(std::span<int64_t> bits, std::string& output) {
   WriteLane(bits, output);
 }
 
-void ReadDoubleLane(ByteReader& reader, std::span<double> values) {
-  const auto header = ByteReader(reader.remaining()).Read<uint8_t>();
-  if ((header & 15) != kDecimalMarker) return ReadWords(reader, values.size(), values.data());
+Lane Lane::Parse(ByteReader& reader, size_t count) {
+  const auto header = reader.Read<uint8_t>();
+  Lane lane;
+  lane.width_ = header & 15;
+  lane.shift_ = (header >> 4) * 4;
+  if (lane.width_ > kWordSize) throw JobError("malformed data: a lane is {} bytes wide", lane.width_);
+  lane.base_ = reader.Read<uint64_t>();
+  lane.bytes_ = reader.ReadBytes(count * lane.width_).data();
+  return lane;
+}
+
+Lane Lane::ParseDoubles(ByteReader& reader, size_t count) {
+  if ((ByteReader(reader).Read<uint8_t>() & 15) != kDecimalMarker) return Parse(reader, count);
   const size_t exponent = reader.Read<uint8_t>() >> 4;
   if (exponent >= kPowersOfTen.size()) throw JobError("malformed data: a lane has the exponent {}", exponent);
-  ReadWords(reader, values.size(), values.data());
-  RunVectorized([values, exponent]() LOCKSTEP_INLINE {
-    const double power = kPowersOfTen[exponent];
-    for (double& value : values) value = static_cast<double>(std::bit_cast<int64_t>(value)) / power;
+  Lane lane = Parse(reader, count);
+  lane.divisor_ = kPowersOfTen[exponent];
+  return lane;
+}
+
+void Lane::Decode(size_t begin, size_t count, void* output) const {
+  VisitWidth(width_, [&]<size_t kWidth>() {
+    UnpackValues<kWidth>(bytes_ + begin * kWidth, count, base_, shift_, static_cast<char*>(output), BlockByteIndexes());
+  });
+  if (divisor_ == 0) return;
+  RunVectorized([values = std::span(static_cast<double*>(output), count), this]() LOCKSTEP_INLINE {
+    const double divisor = divisor_;
+    for (double& value : values) value = static_cast<double>(std::bit_cast<int64_t>(value)) / divisor;
   });
 }
 

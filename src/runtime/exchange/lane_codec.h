@@ -15,10 +15,29 @@ namespace lockstep {
 inline constexpr size_t kLanePadding = 64;
 
 void WriteLane(std::span<const int64_t> values, std::string& output);
-void ReadLane(ByteReader& reader, std::span<int64_t> values);  // Throws JobError for malformed bytes.
 
 // `bits` are those of DOUBLE values, and are overwritten.
 void WriteDoubleLane(std::span<int64_t> bits, std::string& output);
-void ReadDoubleLane(ByteReader& reader, std::span<double> values);
+
+// An encoded lane, whose bytes must outlive it.
+class Lane {
+ public:
+  // These skip the lane's `count` values in `reader`. They throw JobError for malformed bytes.
+  static Lane Parse(ByteReader& reader, size_t count);
+  static Lane ParseDoubles(ByteReader& reader, size_t count);
+
+  int64_t min_value() const { return static_cast<int64_t>(base_); }
+  bool IsConstant() const { return width_ == 0; }
+
+  // Writes the `count` values from index `begin` to `output`, with 8 bytes each.
+  void Decode(size_t begin, size_t count, void* output) const;
+
+ private:
+  const char* bytes_ = nullptr;
+  uint64_t base_ = 0;
+  uint8_t width_ = 0;
+  uint8_t shift_ = 0;
+  double divisor_ = 0;  // Unless it is 0, each value is the DOUBLE quotient of its integer and this.
+};
 
 }  // namespace lockstep

@@ -37,6 +37,12 @@ std::vector<OrderRun> FindOrderRuns(const Batch& batch, size_t max_run_count) {
   return runs;
 }
 
+std::vector<OrderRun> ExtractOrderRuns(Batch& batch, size_t max_run_count) {
+  std::vector<OrderRun> runs = FindOrderRuns(batch, max_run_count);
+  if (!runs.empty()) batch.order.watermarks = batch.order.step_numbers = batch.order.partition_ids = nullptr;
+  return runs;
+}
+
 std::vector<OrderRun> SelectOrderRuns(std::span<const OrderRun> runs, std::span<const uint32_t> rows) {
   std::vector<OrderRun> selected_runs;
   selected_runs.reserve(std::min(runs.size(), rows.size()));

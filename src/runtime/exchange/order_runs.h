@@ -21,6 +21,9 @@ struct OrderRun {
 // `batch` has source rows in append order, sorted. Returns nothing if it has more than `max_run_count` runs.
 std::vector<OrderRun> FindOrderRuns(const Batch& batch, size_t max_run_count);
 
+// The same, and it removes the order columns that the runs stand for.
+std::vector<OrderRun> ExtractOrderRuns(Batch& batch, size_t max_run_count);
+
 // Returns the runs of the ascending `rows` of a batch with `runs`.
 std::vector<OrderRun> SelectOrderRuns(std::span<const OrderRun> runs, std::span<const uint32_t> rows);
 

@@ -80,46 +80,63 @@ void MergeIncrementally(std::span<RoutedBatch> batches, size_t call_row_count, P
   LOCKSTEP_CHECK(open_batches.empty(), "{} of {} batches were not merged", open_batches.size(), batches.size());
 }
 
-// For batches of one stream that all have runs. Only the runs are sorted, and a batch is decoded for its first one.
+// Returns whether `batches` are of one stream and now all have runs. A sender omits the runs of a small or local batch,
+// which must not make the others lose theirs.
+bool CompleteRuns(std::span<RoutedBatch> batches) {
+  constexpr size_t kMaxRowsPerRunRow = 4;
+  size_t row_count = 0;
+  size_t run_row_count = 0;
+  for (const RoutedBatch& batch : batches) {
+    if (batch.runs().empty() && batch.is_spilled()) return false;
+    row_count += batch.row_count();
+    run_row_count += batch.runs().empty() ? 0 : batch.row_count();
+  }
+  if (MaySharePartitions(batches) || row_count > kMaxRowsPerRunRow * run_row_count) return false;
+  for (RoutedBatch& batch : batches) batch.ExtractRuns();
+  return true;
+}
+
+// For batches that CompleteRuns accepts. Only the runs are sorted. Each is then decoded into its place in the result.
 void MergeRuns(std::span<RoutedBatch> batches, size_t call_row_count, ProcessFunction process) {
   struct Part {
     OrderRun run;
     size_t batch_index;
-    size_t begin;
+    bool is_first;  // Of its batch.
   };
   std::vector<Part> parts;
   for (size_t index = 0; index < batches.size(); ++index) {
-    size_t begin = 0;
     for (const OrderRun& run : batches[index].runs())
-      parts.push_back({run, index, std::exchange(begin, begin + run.row_count)});
+      parts.push_back({run, index, &run == batches[index].runs().data()});
   }
-  std::ranges::stable_sort(parts, {},
-                           [](const Part& part) { return std::pair(part.run.step_number, part.run.partition_id); });
+  const auto get_key = [](const Part& part) { return std::pair(part.run.step_number, part.run.partition_id); };
+  std::ranges::stable_sort(parts, {}, get_key);
+  // Rows with equal keys can lie in successive batches.
+  const auto continues_key = [&](const Part& previous, const Part& part) {
+    return get_key(previous) == get_key(part) &&
+           batches[previous.batch_index].last_position() == batches[part.batch_index].first_key().position;
+  };
 
-  std::vector<Batch> decoded_batches(batches.size());
+  std::vector<std::optional<RoutedBatch::RunReader>> readers(batches.size());
   OrderRunExpander expander;
-  std::vector<BatchSlice> slices;
   std::vector<OrderRun> runs;
-  for (auto next = parts.begin(); next != parts.end(); slices.clear(), runs.clear()) {
+  for (auto next = parts.begin(); next != parts.end(); runs.clear()) {
     size_t row_count = 0;
-    // Rows with equal keys can lie in successive batches.
-    for (OrderKey last_key;
-         next != parts.end() && (row_count < call_row_count || batches[next->batch_index].first_key() == last_key);
-         ++next) {
-      Batch& rows = decoded_batches[next->batch_index];
-      if (RoutedBatch& batch = batches[next->batch_index]; next->begin == 0) {
-        row_count += batch.GetWeightedRowCount() - batch.row_count();
-        rows = batch.ReleaseRowsWithoutRunColumns();
-      }
-      const OrderRun& run = runs.emplace_back(next->run);
-      slices.push_back({&rows, next->begin, next->begin + run.row_count});
-      row_count += run.row_count;
-      last_key = {run.step_number, run.partition_id, rows.order.positions->data<int64_t>()[slices.back().end - 1]};
+    size_t extra_weight = 0;
+    auto end = next;
+    do {
+      const RoutedBatch& batch = batches[end->batch_index];
+      if (end->is_first) extra_weight += batch.GetWeightedRowCount() - batch.row_count();
+      row_count += end->run.row_count;
+    } while (++end != parts.end() && (row_count + extra_weight < call_row_count || continues_key(end[-1], *end)));
+
+    BatchBuilder builder(row_count);
+    for (; next != end; ++next) {
+      std::optional<RoutedBatch::RunReader>& reader = readers[next->batch_index];
+      if (next->is_first) reader.emplace(batches[next->batch_index]);
+      reader->ReadRows(runs.emplace_back(next->run).row_count, builder);
+      if (reader->IsFinished()) reader.reset();
     }
-    Batch rows = ConcatenateSlices(slices);
-    for (const BatchSlice& slice : slices) {
-      if (slice.end == slice.batch->row_count) decoded_batches[slice.batch - decoded_batches.data()] = {};
-    }
+    Batch rows = std::move(builder).Finish();
     expander.SetOrderColumns(runs, rows);
     process({&rows, 1});
   }
@@ -147,9 +164,7 @@ void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batc
     });
   }
   if (step.inputs.size() == 1 && !batches.empty()) {
-    const bool has_only_runs =
-        std::ranges::none_of(batches, [](const RoutedBatch& batch) { return batch.runs().empty(); });
-    if (has_only_runs && !MaySharePartitions(batches)) return MergeRuns(batches, call_row_count, process);
+    if (CompleteRuns(batches)) return MergeRuns(batches, call_row_count, process);
     return MergeIncrementally(batches, call_row_count, process);
   }
   ForEachGroup(batches, get_input_index, [&](std::span<RoutedBatch> group) {
@@ -159,14 +174,14 @@ void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batc
   process(inputs);
 }
 
-std::vector<RoutedBatch> MergeByConsumer(const DataflowGraph& graph, std::vector<RoutedBatch> batches) {
+void MergeByConsumer(const DataflowGraph& graph, std::vector<RoutedBatch> batches, size_t call_row_count,
+                     absl::FunctionRef<void(const RoutedBatch::Header& header, const Batch& rows)> consume) {
   SortByConsumer(batches);
-  std::vector<RoutedBatch> merged_batches;
   ForEachGroup(batches, std::mem_fn(&RoutedBatch::consumer), [&](std::span<RoutedBatch> group) {
-    merged_batches.emplace_back(group.front().header(),
-                                MergeWholeInput(graph.GetInput(group.front().consumer()), group));
+    const RoutedBatch::Header& header = group.front().header();
+    if (!CompleteRuns(group)) return consume(header, MergeWholeInput(graph.GetInput(header.consumer), group));
+    MergeRuns(group, call_row_count, [&](std::span<const Batch> inputs) { consume(header, inputs.front()); });
   });
-  return merged_batches;
 }
 
 }  // namespace lockstep

@@ -16,7 +16,9 @@ namespace lockstep {
 void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batches, size_t call_row_count,
                          absl::FunctionRef<void(std::span<const Batch> inputs)> process);
 
-// Returns one batch for each consumer that occurs in `batches`.
-std::vector<RoutedBatch> MergeByConsumer(const DataflowGraph& graph, std::vector<RoutedBatch> batches);
+// Calls `consume` with the rows of each consumer that occurs in `batches`: about `call_row_count` at a time if they
+// have runs, and otherwise all at once.
+void MergeByConsumer(const DataflowGraph& graph, std::vector<RoutedBatch> batches, size_t call_row_count,
+                     absl::FunctionRef<void(const RoutedBatch::Header& header, const Batch& rows)> consume);
 
 }  // namespace lockstep

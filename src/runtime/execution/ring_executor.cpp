@@ -53,7 +53,10 @@ void RingExecutor::StartMerge(ShardSlot& slot) {
   auto merge = [this, &slot, runs = std::exchange(slot.queue.front().batches, {})]() mutable {
     std::optional<HeapPagingRequest> paging_request;
     if (std::ranges::any_of(runs, &RoutedBatch::is_spilled)) paging_request.emplace();
-    return [this, &slot, batches = MergeByConsumer(context_.graph, std::move(runs))]() LOCKSTEP_IN_EVENT {
+    std::vector<RoutedBatch> batches;
+    MergeByConsumer(context_.graph, std::move(runs), SIZE_MAX,
+                    [&](const RoutedBatch::Header& header, const Batch& rows) { batches.emplace_back(header, rows); });
+    return [this, &slot, batches = std::move(batches)]() LOCKSTEP_IN_EVENT {
       slot.queue.front().batches = batches;
       slot.is_running = false;
       ResumeShard(slot);

@@ -9,8 +9,10 @@
 namespace lockstep {
 namespace {
 
+int64_t GetPosition(const Batch& batch, size_t row) { return batch.order.positions->data<int64_t>()[row]; }
+
 OrderKey GetFirstKey(const Batch& batch, size_t row, std::span<const OrderRun> runs) {
-  if (!runs.empty()) return {runs[0].step_number, runs[0].partition_id, batch.order.positions->data<int64_t>()[row]};
+  if (!runs.empty()) return {runs[0].step_number, runs[0].partition_id, GetPosition(batch, row)};
   const bool has_keys = batch.order.watermarks && batch.order.partition_ids && batch.order.positions;
   return has_keys ? GetOrderKey(batch, row) : OrderKey{};
 }
@@ -67,6 +69,7 @@ RoutedBatch::RoutedBatch(Header header, Batch rows, std::vector<OrderRun> runs)
     : header_(header), runs_(std::move(runs)), rows_(std::move(rows)) {
   LOCKSTEP_CHECK(rows_.row_count != 0, "an empty batch was routed to step {}", header.consumer.step_index);
   first_key_ = GetFirstKey(rows_, 0, runs_);
+  if (!runs_.empty()) last_position_ = GetPosition(rows_, rows_.row_count - 1);
 }
 
 void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint32_t> rows,
@@ -75,6 +78,7 @@ void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint
   std::apply([&](auto... field) { (writer.WriteVarint(field), ...); }, TieFields(header));
   writer.Write(GetFirstKey(batch, rows.front(), runs));
   WriteRuns(runs, writer);
+  if (!runs.empty()) writer.Write(GetPosition(batch, rows.back()));
   writer.Write(uint64_t{0});
   const size_t start = payload.size();
   WriteBatchWithSharedStrings(batch, rows, payload);
@@ -87,6 +91,7 @@ RoutedBatch RoutedBatch::Parse(const EncodedBuffer& buffer, ByteReader& reader) 
   std::apply([&](auto&... field) { ((field = reader.ReadVarint()), ...); }, TieFields(batch.header_));
   batch.first_key_ = reader.Read<OrderKey>();
   batch.runs_ = ReadRuns(reader);
+  if (!batch.runs_.empty()) batch.last_position_ = reader.Read<int64_t>();
   batch.encoded_rows_ = reader.ReadBytes(reader.Read<uint64_t>());
   batch.rows_.row_count = EncodedBuffer::ReadRowCount(ByteReader(batch.encoded_rows_));
   size_t run_row_count = 0;
@@ -114,21 +119,35 @@ void RoutedBatch::SpillRows(RowSpiller& row_spiller) {
   buffer_.reset();
 }
 
-Batch RoutedBatch::ReleaseRows() {
-  Batch rows = ReleaseRowsWithoutRunColumns();
-  if (!runs_.empty()) OrderRunExpander().SetOrderColumns(runs_, rows);
-  return rows;
+void RoutedBatch::ExtractRuns() {
+  if (!runs_.empty()) return;
+  Batch rows = ReleaseRows();
+  std::vector<OrderRun> runs = ExtractOrderRuns(rows, SIZE_MAX);
+  *this = RoutedBatch(header_, std::move(rows), std::move(runs));
 }
 
-Batch RoutedBatch::ReleaseRowsWithoutRunColumns() {
+Batch RoutedBatch::ReleaseRows() {
+  if (std::optional<BatchReader> reader = ReleaseEncodedRows()) rows_ = reader->ReadAllRows();
+  if (!runs_.empty()) OrderRunExpander().SetOrderColumns(runs_, rows_);
+  return std::exchange(rows_, {});
+}
+
+std::optional<BatchReader> RoutedBatch::ReleaseEncodedRows() {
   LOCKSTEP_CHECK(rows_.row_count != 0, "a batch for step {} was released twice", header_.consumer.step_index);
   if (spilled_rows_) encoded_rows_ = buffer_.emplace(std::exchange(spilled_rows_, nullptr)->ReadBytes()).bytes();
-  if (buffer_) {
-    ByteReader reader(encoded_rows_);
-    rows_ = buffer_->ReadBatch(reader);
-    buffer_.reset();
-  }
-  return std::exchange(rows_, {});
+  if (!buffer_) return std::nullopt;
+  ByteReader reader(std::exchange(encoded_rows_, {}));
+  return BatchReader(*std::exchange(buffer_, std::nullopt), reader);
+}
+
+RoutedBatch::RunReader::RunReader(RoutedBatch& batch)
+    : encoded_rows_(batch.ReleaseEncodedRows()), rows_(std::exchange(batch.rows_, {})) {
+  if (encoded_rows_ && encoded_rows_->has_shared_strings()) rows_ = std::exchange(encoded_rows_, {})->ReadAllRows();
+}
+
+void RoutedBatch::RunReader::ReadRows(size_t count, BatchBuilder& builder) {
+  encoded_rows_ ? encoded_rows_->ReadRows(count, builder) : builder.AppendSlice({&rows_, next_row_, next_row_ + count});
+  next_row_ += count;
 }
 
 }  // namespace lockstep

@@ -40,6 +40,7 @@ class RoutedBatch {
   std::span<const OrderRun> runs() const { return runs_; }
   size_t row_count() const { return rows_.row_count; }
   const OrderKey& first_key() const { return first_key_; }  // The default key if the rows have no order keys.
+  int64_t last_position() const { return last_position_; }  // Only for a batch with runs.
   // 0 for rows in columns.
   size_t encoded_size() const { return spilled_rows_ ? spilled_rows_->byte_count : encoded_rows_.size(); }
   bool is_spilled() const { return spilled_rows_ != nullptr; }
@@ -50,17 +51,37 @@ class RoutedBatch {
   // Moves the rows to the spill file. It blocks, and so does releasing them.
   void SpillRows(RowSpiller& row_spiller);
 
-  // These return the rows, decoding them if necessary, and release their memory here. Call one of them, once.
+  // Replaces the order columns of source rows in append order with their runs, unless the batch has runs already.
+  void ExtractRuns();
+
+  // Returns the rows, decoding them if necessary, and releases their memory here. Call it once.
   Batch ReleaseRows();
-  Batch ReleaseRowsWithoutRunColumns();
+
+  // Reads the rows of successive runs without their run columns. It takes the rows in place of ReleaseRows.
+  class RunReader {
+   public:
+    explicit RunReader(RoutedBatch& batch);
+
+    void ReadRows(size_t count, BatchBuilder& builder);
+    bool IsFinished() const { return next_row_ == rows_.row_count; }
+
+   private:
+    std::optional<BatchReader> encoded_rows_;
+    Batch rows_;  // Has only its row count while `encoded_rows_` is set.
+    size_t next_row_ = 0;
+  };
 
  private:
   static constexpr size_t kBytesPerWeightedRow = 1024;
 
   RoutedBatch() = default;
 
+  // Returns nothing for rows in columns.
+  std::optional<BatchReader> ReleaseEncodedRows();
+
   Header header_;
   OrderKey first_key_;
+  int64_t last_position_ = 0;
   std::vector<OrderRun> runs_;
   Batch rows_;  // Has only its row count while `buffer_` or `spilled_rows_` is set.
   std::optional<EncodedBuffer> buffer_;

@@ -141,13 +141,14 @@ void Router::ReportSkippedResults(int step_index, FailingResultScope& scope) {
 }
 
 void Router::Relay(std::vector<RoutedBatch> batches) {
-  std::optional<HeapPagingRequest> paging_request;  // The whole epoch is merged at once.
+  std::optional<HeapPagingRequest> paging_request;  // Without runs, the whole epoch is merged at once.
   if (std::ranges::any_of(batches, &RoutedBatch::is_spilled)) paging_request.emplace();
-  for (RoutedBatch& batch : MergeByConsumer(graph_, std::move(batches))) {
-    for (RoutingCursor cursor{batch.consumer(), batch.ReleaseRows()}; cursor.next_row < cursor.rows.row_count;) {
+  const auto send_rows = [&](const RoutedBatch::Header& header, const Batch& rows) {
+    for (RoutingCursor cursor{header.consumer, rows}; cursor.next_row < cursor.rows.row_count;) {
       SendToOperator(cursor.consumer, TakeEncodableSlice(cursor, context_.sizes.batch_row_count), 1);
     }
-  }
+  };
+  MergeByConsumer(graph_, std::move(batches), context_.sizes.GetSourceRowCount(context_.topology), send_rows);
 }
 
 void Router::SendToOperator(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index) {
@@ -187,10 +188,9 @@ Router::RunBatch Router::ExtractRuns(const DataflowGraph::Consumer& consumer, co
   RunBatch result{batch};
   if (batch.order.step_numbers && graph_.GetInput(consumer).is_ordered &&
       graph_.GetLayout(consumer.step_index).depth == 1) {
-    result.runs = FindOrderRuns(batch, batch.row_count / (target_count * context_.sizes.min_run_row_count) + 1);
+    result.runs =
+        ExtractOrderRuns(result.rows, batch.row_count / (target_count * context_.sizes.min_run_row_count) + 1);
   }
-  RowOrder& order = result.rows.order;
-  if (!result.runs.empty()) order.watermarks = order.step_numbers = order.partition_ids = nullptr;
   return result;
 }
 
