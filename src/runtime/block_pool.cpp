@@ -24,8 +24,16 @@ BlockPool::ThreadCache::~ThreadCache() {
   }
 }
 
-void* BlockPool::ThreadCache::TakeBlock(size_t class_index) {
-  if (block_counts_[class_index] == 0) return nullptr;
+void* BlockPool::ThreadCache::TakeBlock(BlockPool& pool, size_t class_index) {
+  if (block_counts_[class_index] == 0) {
+    const size_t max_bytes = pool.max_bytes_.load(std::memory_order_relaxed) / kThreadCacheDivisor / kClassCount;
+    const size_t max_count =
+        std::clamp<size_t>(max_bytes / GetClassSize(class_index), 1, blocks_[class_index].size() / 2);
+    pool_ = &pool;
+    block_counts_[class_index] = pool.TakeSharedBlocks({blocks_[class_index].data(), max_count}, class_index);
+    if (block_counts_[class_index] == 0) return nullptr;
+    byte_count_ += block_counts_[class_index] * GetClassSize(class_index);
+  }
   byte_count_ -= GetClassSize(class_index);
   return blocks_[class_index][--block_counts_[class_index]];
 }
@@ -42,7 +50,8 @@ void BlockPool::ThreadCache::ReleaseBlock(BlockPool& pool, void* block, size_t c
 void BlockPool::ThreadCache::EvictOlderHalf(size_t class_index) {
   const std::span blocks(blocks_[class_index].data(), block_counts_[class_index]);
   const size_t evicted_count = (blocks.size() + 1) / 2;
-  for (void* block : blocks.first(evicted_count)) pool_->ReleaseSharedBlock(block, class_index);
+  if (evicted_count == 0) return;
+  pool_->ReleaseSharedBlocks(blocks.first(evicted_count), class_index);
   std::shift_left(blocks.begin(), blocks.end(), static_cast<ptrdiff_t>(evicted_count));
   block_counts_[class_index] -= evicted_count;
   byte_count_ -= evicted_count * GetClassSize(class_index);
@@ -50,37 +59,48 @@ void BlockPool::ThreadCache::EvictOlderHalf(size_t class_index) {
 
 void* BlockPool::TakeBlock(size_t size) {
   const bool uses_cache = thread_cache != nullptr && size <= ThreadCache::kMaxBlockSize;
-  void* block = uses_cache ? thread_cache->TakeBlock(GetClassIndex(size)) : nullptr;
-  return block != nullptr ? block : TakeSharedBlock(GetClassIndex(size));
+  return uses_cache ? thread_cache->TakeBlock(*this, GetClassIndex(size)) : TakeSharedBlock(GetClassIndex(size));
 }
 
 void BlockPool::ReleaseBlock(void* block, size_t size) {
   const bool uses_cache = thread_cache != nullptr && size <= ThreadCache::kMaxBlockSize;
   uses_cache ? thread_cache->ReleaseBlock(*this, block, GetClassIndex(size))
-             : ReleaseSharedBlock(block, GetClassIndex(size));
+             : ReleaseSharedBlocks({&block, 1}, GetClassIndex(size));
+}
+
+size_t BlockPool::TakeSharedBlocks(std::span<void*> blocks, size_t class_index) {
+  SizeClass& size_class = classes_[class_index];
+  const SpinningMutexLock lock(size_class.mutex);
+  const size_t count = std::min(blocks.size(), size_class.block_count);
+  if (count == 0) return 0;
+  size_class.block_count -= count;
+  size_class.min_block_count = std::min(size_class.min_block_count, size_class.block_count);
+  pooled_bytes_ -= count * GetClassSize(class_index);
+  std::copy_n(size_class.blocks.begin() + size_class.block_count, count, blocks.begin());
+  return count;
 }
 
 void* BlockPool::TakeSharedBlock(size_t class_index) {
-  SizeClass& size_class = classes_[class_index];
-  const SpinningMutexLock lock(size_class.mutex);
-  if (size_class.block_count == 0) return nullptr;
-  size_class.min_block_count = std::min(size_class.min_block_count, --size_class.block_count);
-  pooled_bytes_ -= GetClassSize(class_index);
-  return size_class.blocks[size_class.block_count];
+  void* block = nullptr;
+  TakeSharedBlocks({&block, 1}, class_index);
+  return block;
 }
 
-void BlockPool::ReleaseSharedBlock(void* block, size_t class_index) {
+void BlockPool::ReleaseSharedBlocks(std::span<void*> blocks, size_t class_index) {
   SizeClass& size_class = classes_[class_index];
+  size_t count = 0;
   {
     const SpinningMutexLock lock(size_class.mutex);
-    // Classes that pass this at once may exceed the limit by a block each.
-    if (size_class.block_count < size_class.blocks.size() && pooled_bytes_ + GetClassSize(class_index) <= max_bytes_) {
-      pooled_bytes_ += GetClassSize(class_index);
-      size_class.blocks[size_class.block_count++] = block;
-      return;
-    }
+    // Classes that pass this at once may exceed the limit by the blocks of one call each.
+    const size_t max_bytes = max_bytes_;
+    const size_t free_bytes = max_bytes - std::min(max_bytes, pooled_bytes_.load());
+    count = std::min(
+        {blocks.size(), size_class.blocks.size() - size_class.block_count, free_bytes / GetClassSize(class_index)});
+    pooled_bytes_ += count * GetClassSize(class_index);
+    std::copy_n(blocks.begin(), count, size_class.blocks.begin() + size_class.block_count);
+    size_class.block_count += count;
   }
-  free_block_(block);
+  for (void* block : blocks.subspan(count)) free_block_(block);
 }
 
 void BlockPool::ResetCapacity(size_t max_bytes) {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "runtime/spinning_mutex.h"
 
@@ -55,8 +56,10 @@ class BlockPool {
   }
   static constexpr size_t GetClassSize(size_t index) { return (5 + index % 4) << (kMinShift + index / 4); }
 
+  // These take the class's lock once. The first fills a prefix of `blocks`, newest last, and returns its size.
+  size_t TakeSharedBlocks(std::span<void*> blocks, size_t class_index);
+  void ReleaseSharedBlocks(std::span<void*> blocks, size_t class_index);
   void* TakeSharedBlock(size_t class_index);
-  void ReleaseSharedBlock(void* block, size_t class_index);
   void FreeBlocks(size_t class_index, size_t max_count);
 
   void (*const free_block_)(void*);
@@ -80,7 +83,7 @@ class BlockPool::ThreadCache {
   static constexpr size_t kMaxBlockSize = size_t{256} << 10;
   static constexpr size_t kClassCount = GetClassIndex(kMaxBlockSize) + 1;
 
-  void* TakeBlock(size_t class_index);
+  void* TakeBlock(BlockPool& pool, size_t class_index);
   void ReleaseBlock(BlockPool& pool, void* block, size_t class_index);
   void EvictOlderHalf(size_t class_index);
 
