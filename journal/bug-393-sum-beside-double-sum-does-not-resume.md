@@ -8,7 +8,7 @@ as another job, and the changelog names only a floating-point SUM of IF. TRUNCAT
 **Cause,** from the code and `explain`: `has_exact_cost_` applies Flink's nullability to all terms, also for `WideSumNullability::kSaved`. So the plan loses the SUM0 accumulators of its check.
 
 **Attempt.** Restricting `has_exact_cost_` to `kExact` left five of 105 probes unresumable, all with TRUNCATE. Of 252 further jobs of 0.2.0, 22 more
-resumed, but 11 no longer did, such as a SUM of IF beside STDDEV_POP below a second window. So it was not kept. Using the saved nullability for all terms is untried. The bug is open; the refusal has a rewrite that keeps the state.
+resumed, but 11 no longer did, such as a SUM of IF beside STDDEV_POP below a second window. So it was not kept. Using the saved nullability for all terms is untried.
 
 **Test.** `test_sum_of_if_beside_double_sum_resumes`.
 
@@ -18,4 +18,7 @@ With that type, the rewrites resume all 8.
 
 **Second attempt, which needs stored plans.** Admission compiles the job again with the restriction of the first attempt, and takes that plan for a query only if the checkpoint has its
 fingerprint. So no job that resumes can stop resuming. On a prototype of stored plans, the 3 refused jobs with IF resumed unchanged, the 5 with TRUNCATE still needed the rewrite, and the other 64
-were unaffected. All were finished jobs, so no open window was restored. Without a stored plan, each node would compile the other form, so it is not merged.
+were unaffected. All were finished jobs, so no open window was restored.
+
+**Fix.** That attempt is `migration/earlier_aggregate_forms.cpp`. It runs only for a store that no release after 0.2.0 has admitted, so an ordinary edit does not compile twice.
+The forms with TRUNCATE keep their refusal, which names the rewrite. The 72 jobs were not run again.

@@ -11,7 +11,10 @@ literal in the plan, can orphan state. A table's id is its position, so declarat
 | Encoding | One list of members for each struct, for both directions. Its structured binding stops compiling when the struct gains a member. | Protocol Buffers: two conversions for each struct, and a forgotten field is silent. |
 | Kernels, which are closures | Each keeps the call that selected it. Loading resolves that call again over placeholders, and refuses another result. | Resolving the final expression: the planner replaces arguments after binding, and `PARSE_URL` and `ARRAY_JOIN` tell a default argument from a written one. |
 | Unchanged queries | Admission compiles all the text, for its refusals, and then takes the stored plan of each query whose tokens, views and tables have the same digest. | Not binding them: a stored query could not be reported with a new refusal. |
-| Table ids | By name. A sink also keeps its id by its location or its queries. | |
+| Table ids | By declared name, location and queries ([bug 439](bug-438-table-id-matching.md)). | |
+| Values by query | Arrays indexed by `QueryId`, which is never reused. An older checkpoint's indexes are its ids, so its values need no conversion. A removed query costs 3 bytes in each checkpoint. | Protocol Buffers maps: their bytes have no fixed order, and definitions and savepoints are compared by their bytes. |
+| An edit | `ComputeJobEdit` writes nothing, and returns the plan, the manifest and each query's effect with its ids. | A list of operations, as in LevelDB: nothing would replay it. |
+| A backfill after sources were swapped or hinted | The exported overrides begin with the sources' names and order. | Refusing the swap, which changes nothing in the job itself. |
 | Error texts | A check has a name and a fixed id, which is the hash of its former text. | A new fingerprint version: every state key and each marker's plan hash would change. |
 
 `ShareChecks` moves into the physical planner. Otherwise a stored query would keep the checks of a removed one.
@@ -26,12 +29,14 @@ literal in the plan, can orphan state. A table's id is its position, so declarat
 - A redeclared table was matched by its name without the number, so `t` took the id of a table named `t_1` (bug 438).
 - A structured binding checks the number of members, not their order. Three members of `Expression` were first listed in another order.
   A recorded definition must guard the order.
+- Connectors that were created again for the stored plan lacked the partitions of `--overrides`, so a backfill started at the consumer group.
+  One of 731 tests showed it, the first time that they ran on the change.
 
 ## What remains
 
-- `docs/upgrading.md`, and "State identity" in `docs/checkpoint-format.md`. The tests for secrets in the store must also decompress the plan.
-- `QueryId`, records by query id, and one `JobEdit`.
-- A test that changes the planner under a running job, and a recorded definition.
-- A hint on a source still declares another table, and a source cannot be renamed.
-- After the declarations of two sources are swapped, the job keeps its order of ties, and a backfill of the new text has the other.
-- `HasRedefinedState`, `FormerState` and the readers of version 1 join blocks are still outside `src/migration`.
+- The unit that keeps its plan is the query's text with all columns of its tables. After a planner change, an added unused column plans the table's queries again, which can replace them.
+  `submit` has the earlier SQL, and could keep the stored plan if both texts now compile alike; `run` has not.
+- A hint on only some queries of a source declares another table, and a source cannot be renamed.
+- `FormerState`, `SignatureScheme`, `keeps_reference_sessions`, `keeps_earlier_aggregate_forms` and the readers of version 1 join blocks are outside `src/migration`.
+  So is `ConvertQueryArrays`, which every reader of a manifest needs.
+- `ApplyJobToManifest` still edits its copy of the manifest in steps, and `before_change` is a copy of the fields that it modifies.

@@ -184,7 +184,7 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
   for (auto& [partition_id, partition] : totals) result.partitions.push_back(std::move(partition));
   const proto::JobStatistics& statistics = job.manifest.statistics();
   const uint64_t late_row_count =
-      std::accumulate(statistics.late_row_counts().begin(), statistics.late_row_counts().end(),
+      std::accumulate(statistics.late_row_counts_by_query_id().begin(), statistics.late_row_counts_by_query_id().end(),
                       statistics.removed_late_row_count() + statistics.partly_late_row_count());
   if (!has_expired_drops && late_row_count > listed_late_row_count)
     result.unlisted_late_row_count = late_row_count - listed_late_row_count;

@@ -33,8 +33,7 @@ uint32_t FindStoredScope(const proto::Manifest& manifest, const Query& query) {
 
 std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                               int query_index, uint32_t scope) {
-  const auto& start_ids = manifest.spec().start_checkpoint_ids();
-  const uint64_t start_checkpoint_id = start_ids.empty() ? 0 : start_ids.at(query_index);
+  const uint64_t start_checkpoint_id = manifest.spec().queries().at(query_index).start_checkpoint_id();
   const bool is_ordered = !IsUnordered(plan, query_index);
   std::map<int, std::string> texts;
   for (const proto::TablePartitions& table : manifest.tables()) {

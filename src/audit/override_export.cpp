@@ -56,6 +56,7 @@ void DeferTableEnds(const PhysicalPlan& plan, std::vector<WatermarkOverride>& ov
 std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan) {
   const std::vector<TablePtr>& tables = plan.logical_plan.tables;
   std::vector<nlohmann::json> lines;
+  if (auto table_names = EncodeTableNames(plan.logical_plan, plan.connectors)) lines.push_back(std::move(*table_names));
   RowCountsByPartition row_counts = ReadRowCounts(store, job.record.job_id(), job.manifest, plan.connectors);
   for (const auto& [table_index, source] : plan.connectors.sources) {
     const TableDefinition& table = *tables[table_index];

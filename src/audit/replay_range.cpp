@@ -6,6 +6,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/omitted_windows.h"
 #include "checkpoint/position_history.h"
+#include "checkpoint/query_records.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -52,7 +53,7 @@ bool FollowsRange(const proto::Manifest& entry, const proto::PlanIdentity& ident
   const int index = range.query_index;
   return range.max_watermark != kMaxWatermark && index < entry.identity().queries_size() &&
          entry.identity().queries(index).SerializeAsString() == identity.queries(index).SerializeAsString() &&
-         entry.pending(0).query_watermarks(index) >= range.max_watermark;
+         GetSavedWatermark(entry, index) >= range.max_watermark;
 }
 
 }  // namespace

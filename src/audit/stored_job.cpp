@@ -64,9 +64,9 @@ bool IsUnordered(const PhysicalPlan& plan, int query_index) {
 
 std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan& plan, const proto::JobSpec& spec) {
   std::map<int, std::map<int64_t, int64_t>> positions;
-  for (int query_index = 0; query_index < spec.start_checkpoint_ids_size(); ++query_index) {
-    const auto cut =
-        std::ranges::find(spec.start_cuts(), spec.start_checkpoint_ids(query_index), &proto::StartCut::checkpoint_id);
+  for (int query_index = 0; query_index < spec.queries_size(); ++query_index) {
+    const auto cut = std::ranges::find(spec.start_cuts(), spec.queries(query_index).start_checkpoint_id(),
+                                       &proto::StartCut::checkpoint_id);
     if (cut == spec.start_cuts().end()) continue;
     const bool is_ordered = !IsUnordered(plan, query_index);
     for (const proto::PartitionProgress& progress : cut->positions()) {

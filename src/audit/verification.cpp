@@ -19,6 +19,7 @@
 #include "audit/unpublished_rows.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/sink_destinations.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/scan_scope.h"
@@ -52,12 +53,6 @@ struct SinkRows {
 // A stop that times out leaves output unpublished.
 bool IsFullyPublished(const StoredJob& job) {
   return job.record.is_drained() || job.record.state() == proto::JobRecord::FINISHED;
-}
-
-// Returns the watermark up to which the job's last checkpoint has produced the query's rows.
-int64_t GetSavedWatermark(const StoredJob& job, int query_index) {
-  const auto& pending = job.manifest.pending();
-  return pending.empty() ? kMinWatermark : pending.rbegin()->query_watermarks().at(query_index);
 }
 
 // The attributes have no line feed, so the last one separates them from the payload.
@@ -528,8 +523,9 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
       reference.complete_watermarks[query_index] =
           pass.is_unordered && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
-      reference.saved_watermarks[query_index] =
-          pass.is_unordered && is_same_checkpoint ? kMaxWatermark : GetSavedWatermark(earlier_job, query_index);
+      reference.saved_watermarks[query_index] = pass.is_unordered && is_same_checkpoint
+                                                    ? kMaxWatermark
+                                                    : GetSavedWatermark(earlier_job.manifest, query_index);
       if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
     if (job.manifest.checkpoint_id() == 0) continue;

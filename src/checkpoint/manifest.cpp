@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "checkpoint/query_records.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
@@ -118,11 +119,13 @@ void WriteCheckpointRecord(ObjectStore& store, const std::string& key, proto::Ma
 
 proto::Manifest ReadManifest(ObjectStore& store, const std::string& key) {
   proto::Manifest manifest = ReadCheckpointRecord(store, key);
-  if (!manifest.has_definition()) return manifest;
-  proto::JobDefinition definition;
-  DecodeStoredMessage(manifest.definition().key(), ReadExtent(store, manifest.definition()), definition);
-  manifest.mutable_spec()->MergeFrom(definition.spec());
-  manifest.set_allocated_identity(definition.release_identity());
+  if (manifest.has_definition()) {
+    proto::JobDefinition definition;
+    DecodeStoredMessage(manifest.definition().key(), ReadExtent(store, manifest.definition()), definition);
+    manifest.mutable_spec()->MergeFrom(definition.spec());
+    manifest.set_allocated_identity(definition.release_identity());
+  }
+  ConvertQueryArrays(manifest);
   return manifest;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checkpoint/query_records.h"
+
 namespace lockstep {
 namespace {
 
@@ -10,12 +12,11 @@ const proto::MarkerLimit* FindEntry(const proto::PendingCheckpoint& checkpoint, 
   return entry == checkpoint.marker_limits().end() ? nullptr : &*entry;
 }
 
-int64_t GetSinkWatermark(const proto::PlanIdentity& identity, const proto::PendingCheckpoint& checkpoint,
-                         int sink_index) {
+int64_t GetSinkWatermark(const proto::Manifest& manifest, const proto::PendingCheckpoint& checkpoint, int sink_index) {
   int64_t watermark = kMaxWatermark;
-  for (int index = 0; index < identity.queries_size(); ++index) {
-    if (identity.queries(index).sink_index() == sink_index)
-      watermark = std::min(watermark, checkpoint.query_watermarks(index));
+  for (int index = 0; index < manifest.identity().queries_size(); ++index) {
+    if (manifest.identity().queries(index).sink_index() == sink_index)
+      watermark = std::min(watermark, GetQueryWatermark(checkpoint, manifest.spec().queries(index).id()));
   }
   return watermark;
 }
@@ -48,7 +49,7 @@ proto::SinkMarkerBound EncodeMarkerBound(int sink_index, const MarkerBound& boun
 void AddMarkerLimits(const proto::Manifest& previous, const std::map<int, MarkerBound>& bounds,
                      proto::PendingCheckpoint& checkpoint) {
   for (const auto& [sink_index, bound] : bounds) {
-    const int64_t output_watermark = GetSinkWatermark(previous.identity(), checkpoint, sink_index);
+    const int64_t output_watermark = GetSinkWatermark(previous, checkpoint, sink_index);
     if (output_watermark == kMaxWatermark) continue;
     proto::MarkerLimit& entry = *checkpoint.add_marker_limits();
     entry.set_sink_index(sink_index);

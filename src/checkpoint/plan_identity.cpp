@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checkpoint/query_outline.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/source_layout.h"
 #include "checkpoint/stored_message.h"
 #include "physical/node_properties.h"
@@ -177,19 +178,7 @@ WindowEndBounds GetWindowEndBounds(const proto::PlanIdentity& identity) {
 PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   PlannerOptions options{spec.reference_fraction(), spec.planner_seed()};
   options.checkpoint_interval_ms = spec.checkpoint_interval_ms();
-  for (int index = 0; index < spec.start_checkpoint_ids_size(); ++index) {
-    options.query_starts.push_back({spec.start_checkpoint_ids(index), spec.min_window_starts(index)});
-  }
-  for (int index = 0; index < spec.lifts_key_conditions_size(); ++index)
-    options.query_starts.at(index).lifts_key_conditions = spec.lifts_key_conditions(index);
-  for (const proto::HoistedConditions& conditions : spec.hoisted_conditions()) {
-    options.query_starts.at(conditions.query_index()).hoisted_conditions = {conditions.window_mask(),
-                                                                            conditions.key_mask()};
-  }
-  for (const proto::OmittedWindows& range : spec.omitted_windows()) {
-    options.query_starts.at(range.query_index())
-        .omitted_windows.push_back({range.min_window_end(), range.until_window_start()});
-  }
+  std::ranges::transform(spec.queries(), std::back_inserter(options.query_starts), DecodeQueryStart);
   for (const proto::StateName& name : spec.state_names()) {
     options.state_names[name.key()] = {name.key(), name.state_id(), name.member_id()};
   }
@@ -204,9 +193,8 @@ void AddStateName(const StateName& name, proto::JobSpec& spec) {
 }
 
 void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec) {
-  spec.clear_query_outlines();
-  for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index)
-    *spec.add_query_outlines() = ComputeQueryOutline(plan, index);
+  for (int index = 0; index < spec.queries_size(); ++index)
+    *spec.mutable_queries(index)->mutable_outline() = ComputeQueryOutline(plan, index);
   spec.clear_state_names();
   for (const PhysicalNode& node : plan.nodes) {
     const auto* step = std::get_if<OperatorStep>(&node.step);

@@ -25,7 +25,9 @@ void WritePositions(ObjectStore& store, const std::string& job_id, const proto::
       progress.set_max_watermark(std::max(GetMaxWatermark(progress), progress.deferred_watermark()));
     }
   }
-  *entry.add_pending()->mutable_query_watermarks() = manifest.pending().rbegin()->query_watermarks();
+  for (const proto::QueryRecord& query : manifest.spec().queries())
+    entry.mutable_spec()->add_queries()->set_id(query.id());
+  *entry.add_pending()->mutable_watermarks_by_query_id() = manifest.pending().rbegin()->watermarks_by_query_id();
   WriteStoredMessage(store, GetPositionKey(job_id, manifest.checkpoint_id(), wall_time_ms), entry);
 }
 

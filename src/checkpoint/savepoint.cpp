@@ -5,6 +5,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
@@ -167,6 +168,7 @@ proto::Savepoint ReadSavepoint(ObjectStore& savepoint_store) {
   if (!ReadStoredMessage(savepoint_store, kSavepointKey, savepoint)) {
     throw JobError("the location holds no complete savepoint: the object '{}' is missing", kSavepointKey);
   }
+  ConvertQueryArrays(*savepoint.mutable_manifest());
   return savepoint;
 }
 

@@ -28,10 +28,14 @@ LogicalPlan ReadStoredPlan(const proto::JobSpec& spec) {
 
 LogicalPlan LoadStoredPlan(const proto::JobSpec& spec, const LogicalPlan* submitted_plan) {
   LogicalPlan plan = ReadStoredPlan(spec);
-  if (submitted_plan != nullptr) plan.settings = submitted_plan->settings;
+  std::map<int, TablePtr> submitted_tables;  // By declaration index.
+  if (submitted_plan != nullptr) {
+    plan.settings = submitted_plan->settings;
+    for (const TablePtr& table : submitted_plan->tables) submitted_tables[table->declaration_index] = table;
+  }
   EditTables(plan, [&](TableDefinition& table) {
     if (submitted_plan != nullptr && table.declaration_index >= 0) {
-      table.options = submitted_plan->tables.at(table.declaration_index)->options;
+      table.options = submitted_tables.at(table.declaration_index)->options;
       return;
     }
     for (auto& [key, option] : table.options) {

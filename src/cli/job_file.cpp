@@ -26,10 +26,10 @@ PlanError QuoteJobFile(const JobFile& job, const PlanError& error) {
   return {error.location(), "{}", FormatPlanError(error, job.path.string(), job.sql)};
 }
 
-JobFile LoadJobFile(const std::filesystem::path& path) {
+JobFile LoadJobFile(const std::filesystem::path& path, const CompileOptions& options) {
   JobFile job{.path = path, .sql = ReadSqlFile(path)};
   try {
-    job.plan = CompileJob(job.sql);
+    job.plan = CompileJob(job.sql, options);
     job.connectors = CreateConnectors(job.plan, std::filesystem::current_path());
   } catch (const PlanError& error) {
     throw QuoteJobFile(job, error);

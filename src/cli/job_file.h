@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "connectors/connector.h"
 #include "physical/physical_plan.h"
+#include "sql/compile_job.h"
 
 namespace lockstep {
 
@@ -35,7 +36,7 @@ auto QuoteLocatedErrors(const JobFile& job, const Function& function) {
 }
 
 // Both throw PlanError whose text names the file, line and column and quotes the line.
-JobFile LoadJobFile(const std::filesystem::path& path);
+JobFile LoadJobFile(const std::filesystem::path& path, const CompileOptions& options = {});
 PhysicalPlan PlanJobFile(const JobFile& job, const PlannerOptions& options);
 
 // Throws such an error for the first of Query::refusals. For a command that has no stored job.

@@ -38,6 +38,7 @@ struct RunArguments {
   std::string report_path;
   std::string override_path;
   PlannerOptions planner;
+  std::string skipped_pass;  // With it, tests start a job as a release with another planner would.
 };
 
 // Every node is gone or about to be, so this is the outcome of the run.
@@ -197,7 +198,7 @@ void RunJob(const RunArguments& arguments) {
   spec.set_relative_store_path(GetRelativeStorePath(arguments.node.store));
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
-  JobFile job = LoadJobFile(arguments.job.path);
+  JobFile job = LoadJobFile(arguments.job.path, {.skipped_passes = {arguments.skipped_pass}});
   try {
     ResolveCheckpointInterval(job.plan, spec);
   } catch (const PlanError& error) {
@@ -282,6 +283,7 @@ void AddRunCommand(CLI::App& app) {
   command.add_option("--reference-fraction", arguments->planner.reference_fraction)
       ->check(CLI::Range(0.0, 1.0))
       ->group("");
+  command.add_option("--skipped-pass", arguments->skipped_pass)->group("");
   command.add_option("--planner-seed", arguments->planner.seed)->group("");
   command.footer(
       "The same command again resumes from the last checkpoint, with any number of nodes and threads.\n\n"

@@ -1,1 +1,1 @@
-lockstep_add_library(job_change LAYERS migration)
+lockstep_add_library(job_change LAYERS migration replay)

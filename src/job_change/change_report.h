@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "checkpoint/query_records.h"
+
 namespace lockstep {
 
 // What a change of a job does to one query.
@@ -13,6 +15,8 @@ struct QueryChange {
   std::string effect;                                // "unchanged", "edited", "added", "replaced" or "removed".
   std::string description;                           // What is kept, discarded and emitted.
   std::optional<int64_t> discarded_state_watermark;  // Up to which a removed or replaced stateful query has emitted.
+  std::optional<QueryId> discarded_query_id;         // Of a removed or replaced query.
+  std::optional<QueryId> query_id;                   // After the change, unless the query is removed.
 };
 
 // Empty if the job has not changed or has no checkpoint.

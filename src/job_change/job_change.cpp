@@ -8,6 +8,7 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/repeated_field.h"
 #include "job_change/query_change.h"
 #include "job_change/refused_queries.h"
@@ -25,8 +26,8 @@ using SavedTable = proto::PlanIdentity::Table;
 
 // Returns `spec` with what earlier changes have recorded in `saved_spec`.
 proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& saved_spec) {
-  *spec.mutable_min_window_starts() = saved_spec.min_window_starts();
-  *spec.mutable_start_checkpoint_ids() = saved_spec.start_checkpoint_ids();
+  *spec.mutable_queries() = saved_spec.queries();
+  spec.set_next_query_id(saved_spec.next_query_id());
   *spec.mutable_start_cuts() = saved_spec.start_cuts();
   *spec.mutable_unordered_source_indexes() = saved_spec.unordered_source_indexes();
   *spec.mutable_removed_source_indexes() = saved_spec.removed_source_indexes();
@@ -35,11 +36,8 @@ proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& save
   *spec.mutable_removed_queries() = saved_spec.removed_queries();
   *spec.mutable_output_gaps() = saved_spec.output_gaps();
   *spec.mutable_event_time_bounds() = saved_spec.event_time_bounds();
-  *spec.mutable_omitted_windows() = saved_spec.omitted_windows();
   *spec.mutable_group_listings() = saved_spec.group_listings();
   *spec.mutable_sink_locations() = saved_spec.sink_locations();
-  *spec.mutable_lifts_key_conditions() = saved_spec.lifts_key_conditions();
-  *spec.mutable_hoisted_conditions() = saved_spec.hoisted_conditions();
   return spec;
 }
 
@@ -53,7 +51,8 @@ void CopyJobFields(const proto::Manifest& source, proto::Manifest& destination) 
   *destination.mutable_new_sink_indexes() = source.new_sink_indexes();
   for (int index = 0; index < source.pending_size(); ++index) {
     if (index == destination.pending_size()) destination.add_pending();
-    *destination.mutable_pending(index)->mutable_query_watermarks() = source.pending(index).query_watermarks();
+    *destination.mutable_pending(index)->mutable_watermarks_by_query_id() =
+        source.pending(index).watermarks_by_query_id();
     *destination.mutable_pending(index)->mutable_skipped_sink_indexes() = source.pending(index).skipped_sink_indexes();
   }
 }
@@ -258,6 +257,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
     manifest.mutable_first_listings()->Swap(previous.mutable_first_listings());
     *manifest.mutable_identity() = ComputePlanIdentity(plan);
     EnforceRefusalsOfChangedQueries(plan.logical_plan, manifest.identity(), /*saved=*/{});
+    while (spec.queries_size() < manifest.identity().queries_size()) *spec.add_queries() = CreateQueryRecord(spec);
     *manifest.mutable_spec() = spec;
     RecordStateNames(plan, *manifest.mutable_spec());
     AssignSourceStarts(plan, manifest);
@@ -314,7 +314,8 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
     if (skipped_sink_names.contains(change.sink_name))
       change.description += "; the unpublished output of its earlier destination is discarded";
   }
-  if (!is_changed) *before_change.mutable_spec()->mutable_query_outlines() = manifest.spec().query_outlines();
+  for (int index = 0; !is_changed && index < manifest.spec().queries_size(); ++index)
+    *before_change.mutable_spec()->mutable_queries(index)->mutable_outline() = manifest.spec().queries(index).outline();
   // A migration may have adopted a changed option, with which the job then fails.
   if (is_changed || is_migrated) *manifest.mutable_before_change() = std::move(before_change);
   AssignSourceStarts(plan, manifest);

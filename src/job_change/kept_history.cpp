@@ -8,13 +8,13 @@
 namespace lockstep {
 
 bool KeepsHistory(const PhysicalPlan& plan, int index, const proto::Manifest& manifest, int saved_index) {
-  if (EmitsRowsAtOnce(*plan.logical_plan.queries[index].root) || manifest.spec().query_outlines().empty()) return false;
+  const proto::QueryRecord& saved = manifest.spec().queries(saved_index);
+  if (EmitsRowsAtOnce(*plan.logical_plan.queries[index].root) || !saved.has_outline()) return false;
   PlannerOptions options = GetPlannerOptions(manifest.spec());
-  const uint64_t start_id = options.query_starts.empty() ? 0 : options.query_starts.at(saved_index).checkpoint_id;
-  options.query_starts = {{start_id}};
+  options.query_starts = {{saved.start_checkpoint_id()}};
   LogicalPlan logical_plan = plan.logical_plan;
   logical_plan.queries = {plan.logical_plan.queries[index]};
-  const auto& saved_keys = manifest.spec().query_outlines(saved_index).state_keys();
+  const auto& saved_keys = saved.outline().state_keys();
   const auto is_available = [&](const StateName& name) {
     return !name.grouping_signature.empty() || std::ranges::count(saved_keys, name.key) != 0;
   };

@@ -4,6 +4,7 @@
 #include "checkpoint/stored_message.h"
 #include "checkpoint/stored_plan.h"
 #include "job_change/table_ids.h"
+#include "migration/earlier_aggregate_forms.h"
 #include "migration/job_conversion.h"
 
 namespace lockstep {
@@ -58,6 +59,7 @@ PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Ma
       AssignTableIds(submitted, ComputePlanIdentity(submitted_plan), stored_plan, identity);
   LogicalPlan plan = AssignTables(submitted, assignments);
   KeepUnchangedPlans(stored_plan, plan);
+  if (PrecedesThirdRelease(saved.spec())) RestoreEarlierAggregateForms(identity, plan);
   JobConnectors connectors = assignments == ListTableAssignments(submitted)
                                  ? submitted_plan.connectors
                                  : ContinueConnectors(submitted_plan, plan, working_directory);
@@ -80,7 +82,7 @@ PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest
   PhysicalPlan plan = ContinueStoredPlan(submitted_plan, manifest, spec.working_directory());
   proto::PlanIdentity saved = manifest.identity();
   saved.mutable_queries()->MergeFrom(manifest.before_change().identity().queries());
-  CheckSourceOrder(plan.compiled_plan, saved);
+  if (!submitted_plan.replayed_overrides) CheckSourceOrder(plan.compiled_plan, saved);  // Overrides can set the order.
   StorePlan(plan.compiled_plan, spec);
   if (!spec.replayed_overrides().empty()) {
     proto::OverrideList list;

@@ -3,12 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/marker_limits.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
 #include "connectors/gap_acknowledgement.h"
@@ -49,14 +49,6 @@ std::vector<int> MatchQueries(const Identity& saved, const Identity& current) {
     }
   }
   return saved_indexes;
-}
-
-template <typename T>
-void RemapByQuery(const std::vector<int>& saved_indexes, T new_value, google::protobuf::RepeatedField<T>& values) {
-  google::protobuf::RepeatedField<T> remapped;
-  for (const int index : saved_indexes)
-    remapped.Add(index != kNewQuery && index < values.size() ? values[index] : new_value);
-  values.Swap(&remapped);
 }
 
 const Identity::Table& GetTable(const Identity& identity, int table_index) {
@@ -114,9 +106,7 @@ class QueryChanges {
   ChangeReport Apply() {
     CheckSourceTimesAreKept(plan_, current_, saved_indexes_, manifest_);
     RecordEventTimeBounds();
-    RemapOmittedWindows();
-    RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *spec_.mutable_min_window_starts());
-    RemapByQuery<uint64_t>(saved_indexes_, 0, *spec_.mutable_start_checkpoint_ids());
+    AssignQueryRecords();
     RecordAdoptedStates();
     std::vector<const Identity::Query*> removed_queries;
     for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
@@ -132,14 +122,16 @@ class QueryChanges {
     ChangeReport report;
     for (int index = 0; index < current_.queries_size(); ++index) {
       report.push_back(saved_indexes_[index] == kNewQuery ? StartQuery(index, removed_queries) : KeepQuery(index));
+      report.back().query_id = spec_.queries(index).id();
     }
     for (const Identity::Query* query : removed_queries)
-      report.push_back({query->sink_name(), "removed", DescribeRemoval(*query), FindStateWatermark(*query)});
+      report.push_back({query->sink_name(), "removed", DescribeRemoval(*query), FindStateWatermark(*query),
+                        GetSavedRecord(GetSavedIndex(*query)).id()});
     ReportGaps(report);
     RecordStartCut();
-    RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_output_row_counts());
-    RemapLateRowCounts(*manifest_.mutable_statistics());
-    for (proto::PendingCheckpoint& pending : *manifest_.mutable_pending()) RemapWatermarks(pending);
+    for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
+      if (std::ranges::count(saved_indexes_, saved_index) == 0) RemoveQueryFromCheckpoints(saved_index);
+    }
 
     const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec_));
     for (int index = 0; index < current_.queries_size(); ++index) {
@@ -150,13 +142,14 @@ class QueryChanges {
   }
 
  private:
-  // The audit trail keeps the drops of a removed query, so the job's total does too.
-  void RemapLateRowCounts(proto::JobStatistics& statistics) const {
-    auto& counts = *statistics.mutable_late_row_counts();
-    const uint64_t total_count = std::accumulate(counts.begin(), counts.end(), statistics.removed_late_row_count());
-    RemapByQuery<uint64_t>(saved_indexes_, 0, counts);
-    statistics.set_removed_late_row_count(total_count - std::accumulate(counts.begin(), counts.end(), uint64_t{0}));
+  // A query that keeps its state keeps its record, and so its id.
+  void AssignQueryRecords() {
+    spec_.clear_queries();
+    for (const int saved_index : saved_indexes_)
+      *spec_.add_queries() = saved_index == kNewQuery ? CreateQueryRecord(spec_) : GetSavedRecord(saved_index);
   }
+
+  const proto::QueryRecord& GetSavedRecord(int saved_index) const { return manifest_.spec().queries().at(saved_index); }
 
   bool IsNewSink(int table_index) const { return FindSameSink(saved_, GetTable(current_, table_index)) == nullptr; }
 
@@ -167,11 +160,6 @@ class QueryChanges {
   // The positions of a table's last stateful query are no longer in the manifest, but still bound what was read.
   std::optional<int64_t> FindMaxReadTime(int table_index) const {
     return FindMaxEventTime(saved_, saved_progress_, spec_, table_index);
-  }
-
-  int64_t GetSavedWatermark(int saved_index) const {
-    LOCKSTEP_CHECK(!manifest_.pending().empty(), "checkpoint {} has no query watermarks", manifest_.checkpoint_id());
-    return manifest_.pending().rbegin()->query_watermarks().at(saved_index);
   }
 
   // False for a removed sink, and for one that is added again, whose marker must still list its earlier gaps.
@@ -204,12 +192,11 @@ class QueryChanges {
   }
 
   void RecordAdoptedStates() {
-    RemapByQuery<bool>(saved_indexes_, false, *spec_.mutable_lifts_key_conditions());
-    for (const int index : adoption_.filtered_query_indexes) spec_.set_lifts_key_conditions(index, true);
-    spec_.clear_hoisted_conditions();
+    for (const int index : adoption_.filtered_query_indexes)
+      spec_.mutable_queries(index)->set_lifts_key_conditions(true);
+    std::ranges::for_each(*spec_.mutable_queries(), &proto::QueryRecord::clear_hoisted_conditions);
     for (const auto& [index, conditions] : adoption_.hoisted_conditions) {
-      proto::HoistedConditions& entry = *spec_.add_hoisted_conditions();
-      entry.set_query_index(index);
+      proto::HoistedConditions& entry = *spec_.mutable_queries(index)->mutable_hoisted_conditions();
       entry.set_window_mask(conditions.window_mask);
       entry.set_key_mask(conditions.key_mask);
       entry.set_state_fingerprint(
@@ -219,15 +206,6 @@ class QueryChanges {
       AddStateName(name, spec_);
       AddStateName(name, *manifest_.mutable_spec());
     }
-  }
-
-  void RemapOmittedWindows() {
-    for (proto::OmittedWindows& range : *spec_.mutable_omitted_windows()) {
-      range.set_query_index(
-          static_cast<int>(std::ranges::find(saved_indexes_, range.query_index()) - saved_indexes_.begin()));
-    }
-    EraseIf(*spec_.mutable_omitted_windows(),
-            [&](const auto& range) { return range.query_index() == current_.queries_size(); });
   }
 
   // Returns a local time after that of every row that the job has read in order from the query's tables.
@@ -302,7 +280,7 @@ class QueryChanges {
     proto::RemovedQuery& removed = *spec_.add_removed_queries();
     removed.set_sink_index(query.sink_index());
     removed.set_sink_location_hash(GetTable(saved_, query.sink_index()).location_hash());
-    removed.set_complete_watermark(GetSavedWatermark(saved_index));
+    removed.set_complete_watermark(GetSavedWatermark(manifest_, saved_index));
     removed.set_max_watermark(removed.complete_watermark());
     for (const proto::PartitionProgress& progress : manifest_.progress()) {
       if (std::ranges::count(query.source_indexes(), progress.table_index()) == 0) continue;
@@ -331,7 +309,7 @@ class QueryChanges {
   }
 
   std::optional<int64_t> FindStateWatermark(const Identity::Query& query) const {
-    return query.is_stateful() ? std::optional(GetSavedWatermark(GetSavedIndex(query))) : std::nullopt;
+    return query.is_stateful() ? std::optional(GetSavedWatermark(manifest_, GetSavedIndex(query))) : std::nullopt;
   }
 
   // Returns the start checkpoint of `replaced` if the query with `index` keeps its history (job_change/kept_history.h).
@@ -342,8 +320,7 @@ class QueryChanges {
         !KeepsHistory(plan_, index, manifest_, saved_index)) {
       return std::nullopt;
     }
-    const auto& start_ids = manifest_.spec().start_checkpoint_ids();
-    return start_ids.empty() ? 0 : start_ids.at(saved_index);
+    return GetSavedRecord(saved_index).start_checkpoint_id();
   }
 
   static std::string DescribeRemoval(const Identity::Query& query) {
@@ -375,13 +352,12 @@ class QueryChanges {
   // watermark of the queries at its time, which include the oldest saved ones or one that was removed since.
   int64_t FindMarkerBound(int sink_index) const {
     std::map<uint64_t, int64_t> watermarks;  // By the checkpoint at which the queries started.
-    const auto& start_ids = manifest_.spec().start_checkpoint_ids();
     for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
       const Identity::Table& saved_sink = GetTable(saved_, saved_.queries(saved_index).sink_index());
       if (!HasDestination(sink_index, saved_sink.table_index(), saved_sink.location_hash())) continue;
       int64_t& watermark =
-          watermarks.try_emplace(start_ids.empty() ? 0 : start_ids.at(saved_index), kMaxWatermark).first->second;
-      watermark = std::min(watermark, GetSavedWatermark(saved_index));
+          watermarks.try_emplace(GetSavedRecord(saved_index).start_checkpoint_id(), kMaxWatermark).first->second;
+      watermark = std::min(watermark, GetSavedWatermark(manifest_, saved_index));
     }
     int64_t bound = watermarks.empty() ? kMinWatermark : watermarks.begin()->second;
     for (const proto::RemovedQuery& query : manifest_.spec().removed_queries()) {
@@ -401,10 +377,10 @@ class QueryChanges {
   // The new destination lacks the query's earlier rows, and the windows that it has omitted since it was added.
   void RecordGapsOfMovedQuery(int index) {
     const Identity::Query& query = current_.queries(index);
-    RecordGap(query.sink_index(), kMinWatermark, std::max(FindLocalTimeBound(query), spec_.min_window_starts(index)));
-    for (const proto::OmittedWindows& range : spec_.omitted_windows()) {
-      if (range.query_index() == index)
-        RecordGap(query.sink_index(), range.after_watermark(), range.until_window_start());
+    RecordGap(query.sink_index(), kMinWatermark,
+              std::max(FindLocalTimeBound(query), spec_.queries(index).min_window_start()));
+    for (const proto::OmittedWindows& range : spec_.queries(index).omitted_windows()) {
+      RecordGap(query.sink_index(), range.after_watermark(), range.until_window_start());
     }
   }
 
@@ -420,7 +396,8 @@ class QueryChanges {
     }
     CheckPositionsAreKept(index);
     if (IsNewSink(query.sink_index())) {
-      if (FindMarkerBound(query.sink_index()) > GetSavedWatermark(saved_indexes_[index])) RefuseRowsBehindMarker(index);
+      if (FindMarkerBound(query.sink_index()) > GetSavedWatermark(manifest_, saved_indexes_[index]))
+        RefuseRowsBehindMarker(index);
       RecordGapsOfMovedQuery(index);
     }
     std::vector<std::string> changes = ListSettingChanges(saved_, current_);
@@ -556,7 +533,7 @@ class QueryChanges {
       const Identity::Query& query = saved_.queries(saved_index);
       if (std::ranges::count(query.source_indexes(), table_index) != 0 &&
           std::ranges::count(query.unordered_source_indexes(), table_index) == 0) {
-        bound = std::max(bound, GetSavedWatermark(saved_index));
+        bound = std::max(bound, GetSavedWatermark(manifest_, saved_index));
       }
     }
     return bound;
@@ -595,8 +572,7 @@ class QueryChanges {
       }
       for (const OutlierGap& gap : FindOutlierGaps(*query.root, input)) {
         RecordGap(query.sink->table_index, gap.after_watermark, gap.windows.until_window_start);
-        proto::OmittedWindows& range = *spec_.add_omitted_windows();
-        range.set_query_index(index);
+        proto::OmittedWindows& range = *spec_.mutable_queries(index)->add_omitted_windows();
         range.set_after_watermark(gap.after_watermark);
         range.set_min_window_end(gap.windows.min_window_end);
         range.set_until_window_start(gap.windows.until_window_start);
@@ -630,14 +606,16 @@ class QueryChanges {
       orderings.insert(is_ordered);
       if (HasSeveralScanModes(manifest_, table->table_index)) MarkSinkChanged(sink_index);
     }
-    spec_.set_min_window_starts(index, min_window_start);
-    spec_.set_start_checkpoint_ids(index, kept_start_id.value_or(manifest_.checkpoint_id()));
+    spec_.mutable_queries(index)->set_min_window_start(min_window_start);
+    spec_.mutable_queries(index)->set_start_checkpoint_id(kept_start_id.value_or(manifest_.checkpoint_id()));
     // `verify` replays a query from one start cut.
     if (orderings.size() > 1) MarkSinkChanged(sink_index);
 
     std::vector<std::string> effects;
     const std::optional<int64_t> state_watermark = is_replacement ? FindStateWatermark(**replaced) : std::nullopt;
+    std::optional<QueryId> replaced_id;
     if (is_replacement) {
+      replaced_id = GetSavedRecord(GetSavedIndex(**replaced)).id();
       effects.push_back(DescribeRemoval(**replaced));
       removed_queries.erase(replaced);
     }
@@ -651,12 +629,14 @@ class QueryChanges {
     if (OmitOutlierWindows(index, new_part))
       effects.emplace_back("it omits the results of the timestamp outliers that the job has read");
     return {query.sink->name, is_replacement ? "replaced" : "added", fmt::format("{}", fmt::join(effects, "; ")),
-            state_watermark};
+            state_watermark, replaced_id};
   }
 
   // Keeps one cut for each checkpoint at which a current query started.
   void RecordStartCut() {
-    const auto is_used = [&](uint64_t id) { return std::ranges::count(spec_.start_checkpoint_ids(), id) != 0; };
+    const auto is_used = [&](uint64_t id) {
+      return std::ranges::count(spec_.queries(), id, &proto::QueryRecord::start_checkpoint_id) != 0;
+    };
     EraseIf(*spec_.mutable_start_cuts(), [&](const proto::StartCut& cut) {
       return cut.checkpoint_id() == manifest_.checkpoint_id() || !is_used(cut.checkpoint_id());
     });
@@ -672,17 +652,25 @@ class QueryChanges {
     }
   }
 
-  // A sink's marker is the least watermark of its queries. It must not rise while the change can still be undone.
-  void RemapWatermarks(proto::PendingCheckpoint& pending) const {
-    auto& watermarks = *pending.mutable_query_watermarks();
-    for (int removed_index = 0; removed_index < watermarks.size(); ++removed_index) {
-      if (std::ranges::count(saved_indexes_, removed_index) != 0) continue;
-      for (int index = 0; index < watermarks.size(); ++index) {
-        if (saved_.queries(index).sink_index() != saved_.queries(removed_index).sink_index()) continue;
-        watermarks[index] = std::min(watermarks[index], watermarks[removed_index]);
+  void RemoveQueryFromCheckpoints(int removed_index) {
+    const QueryId id = GetSavedRecord(removed_index).id();
+    proto::JobStatistics& statistics = *manifest_.mutable_statistics();
+    // The audit trail keeps the drops of a removed query, so the job's total does too.
+    statistics.set_removed_late_row_count(statistics.removed_late_row_count() +
+                                          GetQueryCount(statistics.late_row_counts_by_query_id(), id));
+    for (auto* counts :
+         {statistics.mutable_output_row_counts_by_query_id(), statistics.mutable_late_row_counts_by_query_id()}) {
+      if (id < counts->size()) counts->Set(id, 0);
+    }
+    // A sink's marker is the least watermark of its queries. It must not rise while the change can still be undone.
+    for (int index = 0; index < saved_.queries_size(); ++index) {
+      if (saved_.queries(index).sink_index() != saved_.queries(removed_index).sink_index()) continue;
+      const QueryId other_id = GetSavedRecord(index).id();
+      for (proto::PendingCheckpoint& pending : *manifest_.mutable_pending()) {
+        if (const int64_t watermark = GetQueryWatermark(pending, id); watermark < GetQueryWatermark(pending, other_id))
+          pending.set_watermarks_by_query_id(other_id, watermark);
       }
     }
-    RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, watermarks);
   }
 
   const PhysicalPlan& plan_;

@@ -13,9 +13,9 @@
 namespace lockstep {
 
 // Decides which queries of `plan` continue one of the manifest's, and where the others start. Records that in `spec`,
-// and renumbers the manifest's values by query. The manifest must have the saved spec and identity, and the positions
-// from which `plan` reads; `saved_progress` has those of the saved job.
-// Throws PlanError if a query could emit a row twice or a window in part.
+// and takes the removed queries out of the manifest's totals. The manifest must have the saved spec and identity, and
+// the positions from which `plan` reads; `saved_progress` has those of the saved job. Throws PlanError if a query could
+// emit a row twice or a window in part.
 ChangeReport ChangeQueries(const PhysicalPlan& plan, const ProgressList& saved_progress, bool has_failed,
                            const AuditReader& read_audit, proto::JobSpec& spec, proto::Manifest& manifest);
 

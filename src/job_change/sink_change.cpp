@@ -68,6 +68,19 @@ const Table* FindSameSink(const proto::PlanIdentity& identity, const Table& tabl
   return same != nullptr && IsWritten(identity, *same) ? same : nullptr;
 }
 
+bool IsNewSink(const proto::Manifest& manifest, int table_index) {
+  return manifest.checkpoint_id() == 0 || std::ranges::count(manifest.new_sink_indexes(), table_index) != 0;
+}
+
+void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  for (const proto::PlanIdentity::Query& query : manifest.identity().queries()) {
+    const auto is_bounded = [&](int table_index) { return plan.connectors.sources.at(table_index)->IsBounded(); };
+    if (!IsNewSink(manifest, query.sink_index()) || std::ranges::all_of(query.source_indexes(), is_bounded)) continue;
+    const std::string& error = plan.connectors.sinks.at(query.sink_index())->GetProperties().unbounded_input_error;
+    if (!error.empty()) throw PlanError("{}", error);
+  }
+}
+
 void RecordFileHeaders(const PhysicalPlan& plan, proto::JobSpec& spec) {
   spec.clear_file_header_hashes();
   for (const auto& [table_index, sink] : plan.connectors.sinks) {

@@ -29,4 +29,10 @@ void ResolveNewSinkLocations(const PhysicalPlan& plan, const proto::PlanIdentity
 // Returns the names of the sinks of `saved` that are moved or removed in `current`.
 std::set<std::string> ListAbandonedSinks(const proto::PlanIdentity& saved, const proto::PlanIdentity& current);
 
+// Whether the manifest's checkpoint precedes the job's first use of the sink.
+bool IsNewSink(const proto::Manifest& manifest, int table_index);
+
+// Throws PlanError for a new sink that does not suit its unbounded input. `manifest` must have the identity of `plan`.
+void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifest);
+
 }  // namespace lockstep

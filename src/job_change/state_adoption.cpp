@@ -6,6 +6,7 @@
 
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
+#include "checkpoint/query_records.h"
 #include "expression/zone_conversion.h"
 #include "job_change/time_zone_change.h"
 #include "physical/condition_hoisting.h"
@@ -86,14 +87,14 @@ class StateAdopter {
  private:
   QueryStart GetSavedStart(int saved_index) const {
     if (saved_index == kNewQuery) return {manifest_.checkpoint_id()};
-    return saved_options_.query_starts.empty() ? QueryStart{} : saved_options_.query_starts.at(saved_index);
+    return saved_options_.query_starts.at(saved_index);
   }
 
   // Returns the state fingerprint of the operators that the saved query ran.
   const std::string& GetSavedFingerprint(int saved_index) const {
-    const auto& entries = manifest_.spec().hoisted_conditions();
-    const auto entry = std::ranges::find(entries, saved_index, &proto::HoistedConditions::query_index);
-    return entry != entries.end() ? entry->state_fingerprint() : saved_.queries(saved_index).state_fingerprint();
+    const proto::QueryRecord& record = manifest_.spec().queries(saved_index);
+    return record.has_hoisted_conditions() ? record.hoisted_conditions().state_fingerprint()
+                                           : saved_.queries(saved_index).state_fingerprint();
   }
 
   // `hoistings` is by query index.
@@ -138,9 +139,9 @@ class StateAdopter {
         std::ranges::any_of(ListRootsInEarlierZones(index, saved_index), match_root))
       return;
     const HoistedConditions saved_hoisting = GetSavedStart(saved_index).hoisted_conditions;
-    const auto& outlines = manifest_.spec().query_outlines();
-    if (!has_failed_ || outlines.empty() || CanJoinRunningJob(*query.root) ||
-        !IsRepair(outlines.at(saved_index), ComputeOutline(index, saved_hoisting))) {
+    const proto::QueryRecord& saved_record = manifest_.spec().queries(saved_index);
+    if (!has_failed_ || !saved_record.has_outline() || CanJoinRunningJob(*query.root) ||
+        !IsRepair(saved_record.outline(), ComputeOutline(index, saved_hoisting))) {
       return;
     }
     result_.saved_indexes[index] = saved_index;
@@ -152,7 +153,7 @@ class StateAdopter {
   // Returns the saved query's watermark. Without one, all its rows are in open windows, and it returns a lower bound of
   // their event times, or kMinWatermark if that is unknown.
   int64_t FindOpenTimeBound(int saved_index) const {
-    const int64_t watermark = manifest_.pending().rbegin()->query_watermarks().at(saved_index);
+    const int64_t watermark = GetSavedWatermark(manifest_, saved_index);
     if (watermark != kMinWatermark) return watermark;
     int64_t max_delay_ms = 0;  // It also bounds how far a WATERMARK value can be ahead of the event time.
     for (const auto& table : saved_.tables()) max_delay_ms = std::max(max_delay_ms, table.max_watermark_delay_ms());
@@ -232,7 +233,7 @@ class StateAdopter {
       for (int position = 0; position < std::ssize(names); ++position) {
         const std::string& earlier_key =
             repaired_indexes_.contains(index)
-                ? manifest_.spec().query_outlines(result_.saved_indexes[index]).state_keys().at(position)
+                ? manifest_.spec().queries(result_.saved_indexes[index]).outline().state_keys().at(position)
                 : earlier_names[position].key;
         keys[names[position].key] = earlier_key;
         successor_keys[earlier_key].insert(names[position].key);

@@ -93,9 +93,11 @@ class TableIdAssigner {
       free_tables_.push_back(&table);
       assignments_.push_back({table.definition->name});
     }
-    free_tables_.sort([](const TableTraits* left, const TableTraits* right) {
-      return left->definition->declaration_index < right->definition->declaration_index;
-    });
+    for (auto* tables : {&unassigned_tables_, &free_tables_}) {
+      tables->sort([](const TableTraits* left, const TableTraits* right) {
+        return left->definition->declaration_index < right->definition->declaration_index;
+      });
+    }
   }
 
   std::vector<TableAssignment> AssignIds() {
@@ -217,7 +219,7 @@ class TableIdAssigner {
   }
 
   const LogicalPlan& plan_;
-  std::vector<TableTraits> tables_;              // By declaration index.
+  std::vector<TableTraits> tables_;              // By their index in `plan_`.
   const std::vector<TableTraits> saved_tables_;  // By id.
   std::list<const TableTraits*> unassigned_tables_;
   std::list<const TableTraits*> free_tables_;

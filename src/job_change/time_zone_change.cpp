@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/stored_message.h"
 #include "expression/zone_conversion.h"
 #include "job_change/state_adoption.h"
@@ -59,7 +60,7 @@ bool KeepsOffsets(const proto::Manifest& manifest, const TableDefinition& table)
 // Whether nothing tells how old the saved query's open windows are.
 bool HasUnknownOpenWindows(const proto::Manifest& manifest, int saved_index) {
   const proto::PlanIdentity::Query& query = manifest.identity().queries(saved_index);
-  return query.is_stateful() && manifest.pending().rbegin()->query_watermarks().at(saved_index) == kMinWatermark &&
+  return query.is_stateful() && GetSavedWatermark(manifest, saved_index) == kMinWatermark &&
          std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {
            return progress.is_ordered() && progress.row_count() != 0 && !progress.has_min_row_watermark() &&
                   std::ranges::count(query.source_indexes(), progress.table_index()) != 0;

@@ -12,6 +12,7 @@
 #include "checkpoint/stored_message.h"
 #include "connectors/sink_reader.h"
 #include "migration/position_migration.h"
+#include "migration/redefined_state.h"
 #include "migration/version1_plan.h"
 #include "migration/version1_signature.h"
 #include "physical/query_nodes.h"

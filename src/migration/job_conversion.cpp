@@ -77,6 +77,10 @@ void SplitTableName(const std::set<std::string>& declared_names, TableDefinition
 
 }  // namespace
 
+bool PrecedesThirdRelease(const proto::JobSpec& spec) {
+  return std::ranges::none_of(spec.queries(), &proto::QueryRecord::has_outline);
+}
+
 LogicalPlan CompileUnconvertedJob(const proto::JobSpec& spec) {
   const LogicalPlan plan = CompileJob(spec.sql());
   return AssignTables(plan, AssignPositionalIds(spec, plan));

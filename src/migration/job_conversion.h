@@ -6,6 +6,9 @@
 // Up to format version 2, a job had no stored plan, and a table's id was its position among the declarations.
 namespace lockstep {
 
+// Whether the last admission of the job was by release 0.2.0 or an earlier one.
+bool PrecedesThirdRelease(const proto::JobSpec& spec);
+
 // Compiles the SQL that such a job has stored, with its table ids. Throws PlanError.
 LogicalPlan CompileUnconvertedJob(const proto::JobSpec& spec);
 

@@ -4,6 +4,7 @@
 
 #include "expression/check_kind.h"
 #include "expression/map_cast_order.h"
+#include "plan/cast_maps.h"
 #include "plan/surrogate_marker.h"
 #include "plan/timestamp_digits.h"
 
@@ -174,27 +175,6 @@ Lineage ComputeOperationLineage(const ScanNode& scan, const LogicalNode& /*node*
   return lineage;
 }
 
-bool ContainsMapCast(const LogicalNodePtr& node) {
-  const auto* calc = std::get_if<CalcNode>(&node->operation);
-  return (calc != nullptr && std::ranges::any_of(calc->projections, HasMapCast)) ||
-         std::ranges::any_of(node->inputs, ContainsMapCast);
-}
-
-bool ReadsMapColumn(const ExpressionPtr& expression) {
-  return HasMapType(expression->type) &&
-         (expression->kind == Expression::Kind::kColumn || std::ranges::any_of(expression->arguments, ReadsMapColumn));
-}
-
-bool ListsMapColumn(const ExpressionPtr& expression) {
-  return (ListsMapEntries(*expression) && ReadsMapColumn(expression->arguments[0])) ||
-         std::ranges::any_of(expression->arguments, ListsMapColumn);
-}
-
-// As DependsOnMapCastOrder, for an expression of `node` and a cast below that node.
-bool ListsCastMapOfInput(const ExpressionPtr& expression, const LogicalNode& node) {
-  return expression && ListsMapColumn(expression) && std::ranges::any_of(node.inputs, ContainsMapCast);
-}
-
 Lineage ComputeOperationLineage(const CalcNode& calc, const LogicalNode& node) {
   const Lineage input = ComputeLineage(*node.inputs.front());
   Lineage lineage{input.rows};
@@ -208,24 +188,6 @@ Lineage ComputeOperationLineage(const CalcNode& calc, const LogicalNode& node) {
   return lineage;
 }
 
-// Keys and DISTINCT values compare in the order of their entries, which a cast kept in release 0.2.0.
-template <typename Operation>
-bool ComparesCastMaps(const Operation& operation, const LogicalNode& node) {
-  std::vector<int> columns;
-  if constexpr (requires { operation.key_columns; }) columns = operation.key_columns;
-  if constexpr (requires { operation.condition.keys; }) {
-    if (ListsCastMapOfInput(operation.condition.residual, node)) return true;
-    for (const auto& key : operation.condition.keys) columns.push_back(key.left_column);
-  }
-  if constexpr (requires { operation.aggregates; }) {
-    for (const AggregateCall& call : operation.aggregates) {
-      if (call.is_distinct && call.argument_column >= 0) columns.push_back(call.argument_column);
-    }
-  }
-  const auto is_map = [&](int column) { return HasMapType(node.inputs.front()->schema.at(column).type); };
-  return std::ranges::any_of(columns, is_map) && std::ranges::any_of(node.inputs, ContainsMapCast);
-}
-
 // An operator may store its input rows, so all their columns count, in order.
 template <typename Operation>
 Lineage ComputeOperationLineage(const Operation& operation, const LogicalNode& node) {
@@ -236,7 +198,7 @@ Lineage ComputeOperationLineage(const Operation& operation, const LogicalNode& n
     builder.Add(lineage.rows, lineage.columns);
   }
   OperationHasher{builder}(operation);
-  if (ComparesCastMaps(operation, node)) builder.Add(std::string("map cast order"));
+  if (ComparesCastMaps(node)) builder.Add(std::string("map cast order"));
   Lineage lineage{builder.Finish()};
   for (const Field& field : node.schema) {
     lineage.columns.push_back(
@@ -249,31 +211,7 @@ Lineage ComputeLineage(const LogicalNode& node) {
   return std::visit([&](const auto& operation) { return ComputeOperationLineage(operation, node); }, node.operation);
 }
 
-bool HasRedefinedCall(const ExpressionPtr& expression) {
-  return expression && expression->kind == Expression::Kind::kCall &&
-         (DependsOnNestedTruncation(*expression) || DependsOnMapCastOrder(*expression) ||
-          std::ranges::any_of(expression->arguments, HasRedefinedCall));
-}
-
-bool HasRedefinedValues(const LogicalNode& node) {
-  const auto is_redefined = [&](const ExpressionPtr& expression) {
-    return HasRedefinedCall(expression) || ListsCastMapOfInput(expression, node);
-  };
-  const auto* calc = std::get_if<CalcNode>(&node.operation);
-  const JoinCondition* join = FindJoinCondition(node);
-  return (calc != nullptr && (is_redefined(calc->filter) || std::ranges::any_of(calc->projections, is_redefined))) ||
-         (join != nullptr && is_redefined(join->residual)) ||
-         std::visit([&](const auto& operation) { return ComparesCastMaps(operation, node); }, node.operation) ||
-         std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return HasRedefinedValues(*input); });
-}
-
 }  // namespace
-
-bool HasRedefinedState(const LogicalNode& root) {
-  if (!std::holds_alternative<CalcNode>(root.operation) && !std::holds_alternative<UnionNode>(root.operation))
-    return HasRedefinedValues(root);
-  return std::ranges::any_of(root.inputs, [](const LogicalNodePtr& input) { return HasRedefinedState(*input); });
-}
 
 std::string FingerprintBuilder::Finish() const {
   const XXH128_hash_t hash = XXH3_128bits(bytes_.data(), bytes_.size());

@@ -56,9 +56,6 @@ std::string ComputeFingerprint(const LogicalNode& node);
 // Covers a query without the filters and projections above its last window or stateful operators.
 std::string ComputeStateFingerprint(const LogicalNode& root);
 
-// Whether that fingerprint has a term for values that the same plan computed differently up to release 0.2.0.
-bool HasRedefinedState(const LogicalNode& root);
-
 // Covers the operators of a query with their parameters and input types, but no expression, table or time zone.
 std::string ComputeStructureFingerprint(const LogicalNode& root);
 

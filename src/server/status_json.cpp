@@ -18,10 +18,6 @@ double ToSeconds(int64_t nanoseconds) { return static_cast<double>(nanoseconds) 
 
 Json FormatWatermark(int64_t watermark) { return watermark == kMinWatermark ? Json() : Json(watermark); }
 
-uint64_t GetCount(const google::protobuf::RepeatedField<uint64_t>& counts, int index) {
-  return index < counts.size() ? counts[index] : 0;
-}
-
 uint64_t SumCounts(const google::protobuf::RepeatedField<uint64_t>& counts) {
   return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
 }
@@ -40,8 +36,8 @@ Json FormatQuery(const JobStatus& status, const CheckpointSummary& checkpoint, i
   const proto::JobStatistics& statistics = checkpoint.statistics;
   Json query = {{"sink", summary.sink_name},
                 {"mode", summary.is_native ? "native" : "reference"},
-                {"output_rows", GetCount(statistics.output_row_counts(), index)},
-                {"late_rows", GetCount(statistics.late_row_counts(), index)}};
+                {"output_rows", GetQueryCount(statistics.output_row_counts_by_query_id(), summary.id)},
+                {"late_rows", GetQueryCount(statistics.late_row_counts_by_query_id(), summary.id)}};
   if (index < status.metrics.queries_size()) {
     const proto::AttemptMetrics::Query& metrics = status.metrics.queries(index);
     const int64_t complete_watermark = status.complete_watermarks.at(summary.sink_index);
@@ -146,8 +142,8 @@ void AddCheckpointedFigures(const JobStatus& status, const CheckpointSummary& ch
               {"partial_records", input.partial_record_count},
               {"nulled_values", input.nulled_value_count},
               {"outlier_records", input.outlier_count},
-              {"output_rows", SumCounts(statistics.output_row_counts())},
-              {"late_rows", SumCounts(statistics.late_row_counts()) + statistics.removed_late_row_count()},
+              {"output_rows", SumCounts(statistics.output_row_counts_by_query_id())},
+              {"late_rows", SumCounts(statistics.late_row_counts_by_query_id()) + statistics.removed_late_row_count()},
               {"partly_late_rows", statistics.partly_late_row_count()},
               {"skipped_results", statistics.skipped_result_count()},
               {"peak_open_groups", statistics.peak_open_group_count()},

@@ -352,28 +352,25 @@ bool SessionHandover::IsSinkChanged() const {
 
 // A new query's first session starts more than one gap after the records that the job had read.
 bool SessionHandover::HasQueryStartedAfter(int64_t bound) const {
-  const auto& starts = job_.manifest.spec().min_window_starts();
-  return !starts.empty() && starts.at(layout_.query_indexes.front()) > bound + GetWindowSpec().size;
+  return job_.manifest.spec().queries(layout_.query_indexes.front()).min_window_start() > bound + GetWindowSpec().size;
 }
 
 bool SessionHandover::IsOmitted(const TimeRange& session) const {
   const proto::JobSpec& spec = job_.manifest.spec();
-  const int query_index = layout_.query_indexes.front();
+  const proto::QueryRecord& record = spec.queries(layout_.query_indexes.front());
   const auto has_emitted = [&](const proto::RemovedQuery& query) {
     return query.sink_index() == layout_.table->table_index &&
            GetWindowSpec().GetFireTime(session.end) <= query.complete_watermark();
   };
-  if (!IsWithinBounds(session) || spec.min_window_starts().empty() ||
-      std::ranges::any_of(spec.removed_queries(), has_emitted)) {
+  if (!IsWithinBounds(session) || std::ranges::any_of(spec.removed_queries(), has_emitted)) {
     return false;
   }
-  return session.start < spec.min_window_starts(query_index) || std::ranges::any_of(
-                                                                    spec.omitted_windows(),
-                                                                    [&](const proto::OmittedWindows& range) {
-                                                                      return range.query_index() == query_index &&
-                                                                             session.end >= range.min_window_end() &&
-                                                                             session.start < range.until_window_start();
-                                                                    });
+  return session.start < record.min_window_start() ||
+         std::ranges::any_of(
+             record.omitted_windows(),
+             [&](const proto::OmittedWindows& range) {
+               return session.end >= range.min_window_end() && session.start < range.until_window_start();
+             });
 }
 
 // A session ends after its start, so a row from before an edit that swapped those two CSV columns is unambiguous.

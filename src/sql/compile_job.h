@@ -10,9 +10,12 @@
 namespace lockstep {
 
 struct CompileOptions {
-  // These two select the plan that an earlier version of a job had, which tells where a checkpoint has its state.
+  // These three select the plan that an earlier version of a job had, which tells where a checkpoint has its state.
   std::optional<TimeZone> time_zone;          // Replaces 'table.local-time-zone'.
   std::set<std::string_view> skipped_passes;  // By their names in sql/planner/passes.cpp.
+  // Computes and compares the forms of an aggregate that release 0.2.0 chose, if they include all that Flink may
+  // choose.
+  bool keeps_earlier_aggregate_forms = false;
   // Asserts the plan's invariants after each pass. Tests set it; it changes no plan and repeats a walk of the query for
   // each pass (journal/planner-passes.md).
   bool verifies_passes = false;

@@ -15,6 +15,7 @@
 #include "migration/identity_migration.h"
 #include "physical/query_nodes.h"
 #include "plans/plan_record.h"
+#include "plans/project_file.h"
 
 namespace lockstep {
 namespace {
@@ -22,10 +23,6 @@ namespace {
 constexpr int kPartCount = 8;
 constexpr size_t kManifestCount = 4602;
 constexpr size_t kMaxRecordingSize = 256 << 20;
-
-std::string ReadProjectFile(const std::filesystem::path& path) {
-  return (std::ostringstream() << std::ifstream(LOCKSTEP_SOURCE_DIRECTORY / path).rdbuf()).str();
-}
 
 std::vector<proto::Manifest> ReadRecordedManifests() {
   std::string bytes;

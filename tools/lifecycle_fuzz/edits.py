@@ -8,7 +8,7 @@ from typing import Literal, get_args
 from .job import Destination, Job, Logic, Query, Shape
 
 # "spill" adds queries that share operators, and memory limits. "avro" adds rolling Avro sinks. Each favours its edits.
-Profile = Literal["basic", "spill", "avro"]
+Profile = Literal["basic", "spill", "avro", "declarations"]
 MAX_WATERMARK_DELAY_SECONDS = 3
 SHARED_SHAPES: list[Shape] = ["ordered", "session"]
 EDIT_KINDS = [
@@ -28,6 +28,7 @@ PROFILE_EDIT_KINDS = {
     "basic": [],
     "spill": ["query order", "query order", "remove or add again", "add"] * 3,
     "avro": ["codec", "codec", "destination", "remove or add again"] * 3,
+    "declarations": ["declaration order", "dropped table", "hints", "sink name swap", "query order"] * 3,
 }
 SOURCE_OPTIONS = [
     ("scan.bounded.mode", "latest-offset"),
@@ -112,6 +113,17 @@ class JobGenerator:
                 return restart("add", self._draw_query())
             case "query order":
                 return Edit("query order", replace(job, has_reversed_inserts=not job.has_reversed_inserts))
+            case "declaration order":
+                return Edit("declaration order", replace(job, has_reversed_tables=not job.has_reversed_tables))
+            case "dropped table":
+                return Edit("dropped table", replace(job, has_dropped_table=not job.has_dropped_table))
+            case "hints":
+                return Edit("hints", replace(job, has_hints=not job.has_hints))
+            case "sink name swap" if len(job.queries) > 1:
+                queries = list(job.queries)
+                queries[index] = replace(query, table_name=queries[index - 1].table_name)
+                queries[index - 1] = replace(queries[index - 1], table_name=query.table_name)
+                return Edit("sink name swap", replace(job, queries=tuple(queries)))
             case "codec" if query.destination.file_format == "avro":
                 options = () if query.sink_options else (("avro.codec", "deflate"),)
                 return keep_state("codec", replace(query, sink_options=options))

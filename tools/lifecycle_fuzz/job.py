@@ -56,6 +56,9 @@ class Job:
     has_unused_column: bool = False
     source_options: Options = ()
     has_reversed_inserts: bool = False
+    has_reversed_tables: bool = False
+    has_dropped_table: bool = False  # It has the name of the source, which is then redeclared.
+    has_hints: bool = False  # Harmless ones, on the source and the sink of every query.
 
     def get_destinations(self) -> set[Destination]:
         return {query.destination for query in self.queries if query.is_active}
@@ -120,16 +123,16 @@ def format_totals(logic: Logic, table: str) -> str:
     return format_aggregate(f"{function}(amount) + COUNT(*)")
 
 
-def format_select(query: Query, condition: str) -> str:
+def format_select(query: Query, source: str, condition: str) -> str:
     logic = query.logic
     key = f"MOD(id, {logic.key_count})"
     condition = f"MOD(id, 5) <> {logic.excluded_remainder}{condition}"
     if logic.window_seconds == 0:
         time = "CAST(event_time AS STRING)"
-        return f"SELECT {query.version}, {key}, {time}, {time}, amount, padding FROM events WHERE {condition}"
+        return f"SELECT {query.version}, {key}, {time}, {time}, amount, padding FROM {source} WHERE {condition}"
     return (
         f"WITH selected AS (SELECT id, amount, event_time, {key} AS group_key, "
-        f"id / {logic.window_seconds} AS window_index FROM events WHERE {condition}) "
+        f"id / {logic.window_seconds} AS window_index FROM {source} WHERE {condition}) "
         f"SELECT {query.version}, group_key, CAST(window_start AS STRING), CAST(window_end AS STRING), total, '' "
         f"FROM ({format_totals(logic, 'TABLE selected')})"
     )
@@ -147,6 +150,8 @@ def format_job(job: Job, brokers: str, skip_options: Mapping[str, str]) -> str:
         f"WATERMARK FOR event_time AS event_time - INTERVAL '{job.watermark_delay_seconds}' SECOND) "
         f"WITH ({format_options(options | dict(job.source_options))})"
     ]
+    source = "events /*+ OPTIONS('properties.client.id' = 'hinted') */" if job.has_hints else "events"
+    sink_hint = " /*+ OPTIONS('sink.parallelism' = '1') */" if job.has_hints else ""
     inserts: list[str] = []
     for query in job.queries:
         name = query.table_name
@@ -165,12 +170,19 @@ def format_job(job: Job, brokers: str, skip_options: Mapping[str, str]) -> str:
         partitioning = "PARTITIONED BY (version) " if query.destination.is_partitioned else ""
         options |= dict(query.sink_options)
         statements.append(f"CREATE TABLE {name} ({SINK_COLUMNS}) {partitioning}WITH ({format_options(options)})")
-        statements.append(f"CREATE TABLE {name}_twin LIKE {name}")
+        statements[-1] += f";\nCREATE TABLE {name}_twin LIKE {name}"
         key = f"MOD(id, {query.logic.key_count})"
         conditions = (
             {name: f" AND {key} = 0", f"{name}_twin": f" AND {key} > 0"} if query.logic.is_split else {name: ""}
         )
         if query.is_active:
-            inserts += [f"INSERT INTO {table} {format_select(query, text)}" for table, text in conditions.items()]
+            inserts += [
+                f"INSERT INTO {table}{sink_hint} {format_select(query, source, text)}"
+                for table, text in conditions.items()
+            ]
+    if job.has_reversed_tables:
+        statements.reverse()
+    if job.has_dropped_table:
+        statements[:0] = ["CREATE TABLE events (id INT) WITH ('connector' = 'blackhole')", "DROP TABLE events"]
     statements += reversed(inserts) if job.has_reversed_inserts else inserts
     return "".join(f"{statement};\n" for statement in statements)

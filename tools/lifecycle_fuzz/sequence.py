@@ -131,7 +131,8 @@ class LifecycleSequence:
             if has_stopped_cleanly and "stop it first" in log:
                 raise ViolationError("edit refused after a clean stop", log[-500:])
             return self._resume_job()
-        if edit.restarted_table and not re.search(f"'{edit.restarted_table}' is (?!unchanged)", log):
+        # The name of a sink that was added with a hint ends with a digest.
+        if edit.restarted_table and not re.search(f"'{edit.restarted_table}(_[0-9a-f]+)*' is (?!unchanged)", log):
             raise ViolationError("unannounced change", f"{edit.kind} of {edit.restarted_table}")
         for destination in previous_job.get_destinations() - edit.job.get_destinations():
             if path := next((self._directory / destination.name).glob("_pending/**/part-*"), None):

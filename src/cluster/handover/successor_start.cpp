@@ -6,6 +6,7 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/query_records.h"
 #include "connectors/source_offsets.h"
 #include "plan/lookback.h"
 #include "replay/unread_input.h"
@@ -106,13 +107,12 @@ int64_t ComputeMaxBoundaryWatermark(int64_t boundary, const PhysicalPlan& plan) 
 void CheckBoundaryIsReached(const proto::Manifest& predecessor, const PhysicalPlan& plan) {
   const int64_t boundary_watermark = ComputeMaxBoundaryWatermark(plan.logical_plan.window_end_bounds.after, plan);
   LOCKSTEP_CHECK(!predecessor.pending().empty(), "checkpoint {} has no watermarks", predecessor.checkpoint_id());
-  const auto& watermarks = predecessor.pending().rbegin()->query_watermarks();
   const std::map<int, int> earlier_indexes = MatchTables(predecessor, plan);
   const auto is_matched = [&](int table_index) {
     return std::ranges::count(std::views::values(earlier_indexes), table_index) != 0;
   };
-  for (int query_index = 0; query_index < watermarks.size(); ++query_index) {
-    if (watermarks[query_index] >= boundary_watermark) continue;
+  for (int query_index = 0; query_index < predecessor.spec().queries_size(); ++query_index) {
+    if (GetSavedWatermark(predecessor, query_index) >= boundary_watermark) continue;
     // A query without state has no watermark, so CheckUnreadInput decides.
     const proto::PlanIdentity::Query& query = predecessor.identity().queries(query_index);
     if (!query.is_stateful() && !query.source_indexes().empty() &&

@@ -66,9 +66,9 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
     *saved.add_marker_bounds() = EncodeMarkerBound(sink_index, bound);
   saved.set_written_bytes(part.written_bytes);
   saved.set_stored_state_bytes(part.stored_state_bytes);
+  saved.mutable_output_row_counts()->Add(snapshot.output_row_counts.begin(), snapshot.output_row_counts.end());
+  saved.mutable_late_row_counts()->Add(snapshot.late_row_counts.begin(), snapshot.late_row_counts.end());
   proto::JobStatistics& statistics = *saved.mutable_statistics();
-  statistics.mutable_output_row_counts()->Add(snapshot.output_row_counts.begin(), snapshot.output_row_counts.end());
-  statistics.mutable_late_row_counts()->Add(snapshot.late_row_counts.begin(), snapshot.late_row_counts.end());
   statistics.set_skipped_result_count(snapshot.skipped_result_count);
   statistics.set_partly_late_row_count(snapshot.partly_late_row_count);
   spdlog::debug("the snapshot of checkpoint {} was complete {:.1f} ms after its cut", snapshot.checkpoint_id,

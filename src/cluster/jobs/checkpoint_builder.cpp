@@ -6,6 +6,7 @@
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/marker_limits.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/scope_history.h"
 #include "checkpoint/sink_destinations.h"
 #include "cluster/publishing/sink_layouts.h"
@@ -17,18 +18,20 @@ namespace {
 
 using Counts = google::protobuf::RepeatedField<uint64_t>;
 
-void AddCounts(const Counts& counts, Counts& totals) {
-  totals.Resize(std::max(totals.size(), counts.size()), 0);
-  for (int index = 0; index < counts.size(); ++index) totals[index] += counts[index];
+// `counts` is by query index, and `totals` by query id.
+void AddCounts(const proto::JobSpec& spec, const Counts& counts, Counts& totals) {
+  totals.Resize(spec.next_query_id(), 0);
+  for (int index = 0; index < counts.size(); ++index) totals.at(spec.queries().at(index).id()) += counts[index];
 }
 
-void AddStatistics(const std::vector<proto::PartSaved>& parts, proto::JobStatistics& total) {
+void AddStatistics(const proto::JobSpec& spec, const std::vector<proto::PartSaved>& parts,
+                   proto::JobStatistics& total) {
   uint64_t peak_open_group_count = 0;
   uint64_t peak_state_bytes = 0;
   for (const proto::PartSaved& part : parts) {
     const proto::JobStatistics& statistics = part.statistics();
-    AddCounts(statistics.output_row_counts(), *total.mutable_output_row_counts());
-    AddCounts(statistics.late_row_counts(), *total.mutable_late_row_counts());
+    AddCounts(spec, part.output_row_counts(), *total.mutable_output_row_counts_by_query_id());
+    AddCounts(spec, part.late_row_counts(), *total.mutable_late_row_counts_by_query_id());
     total.set_skipped_result_count(total.skipped_result_count() + statistics.skipped_result_count());
     total.set_partly_late_row_count(total.partly_late_row_count() + statistics.partly_late_row_count());
     total.set_spilled_bytes(total.spilled_bytes() + statistics.spilled_bytes());
@@ -45,8 +48,7 @@ int64_t ComputeQueryWatermark(const proto::Manifest& previous, const std::vector
   if (parts.front().is_final()) return kMaxWatermark;
   int64_t watermark = kMaxWatermark;
   for (const proto::PartSaved& part : parts) watermark = std::min(watermark, part.query_watermarks().at(query));
-  if (previous.pending().empty()) return watermark;
-  return std::max(watermark, previous.pending().rbegin()->query_watermarks(query));
+  return std::max(watermark, GetSavedWatermark(previous, query));
 }
 
 std::map<int, MarkerBound> MergeMarkerBounds(const std::vector<proto::PartSaved>& parts) {
@@ -98,7 +100,7 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   manifest.set_is_final(parts.front().is_final());
   manifest.set_pauses_input(previous.pauses_input() && std::ranges::any_of(parts, &proto::PartSaved::has_due_results));
   manifest.set_holds_results(previous.holds_results() && std::ranges::any_of(parts, &proto::PartSaved::has_shared_log));
-  AddStatistics(parts, *manifest.mutable_statistics());
+  AddStatistics(manifest.spec(), parts, *manifest.mutable_statistics());
 
   const uint64_t unneeded_checkpoint_id = FindLastUnneededCheckpoint(previous.pending(), released_checkpoint_id);
   for (proto::PendingCheckpoint pending : previous.pending()) {
@@ -108,8 +110,10 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   }
   proto::PendingCheckpoint& pending = *manifest.add_pending();
   pending.set_checkpoint_id(manifest.checkpoint_id());
-  for (int query = 0; query < manifest.identity().queries_size(); ++query) {
-    pending.add_query_watermarks(ComputeQueryWatermark(previous, parts, query));
+  auto& watermarks = *pending.mutable_watermarks_by_query_id();
+  watermarks.Resize(manifest.spec().next_query_id(), 0);
+  for (int query = 0; query < manifest.spec().queries_size(); ++query) {
+    watermarks.at(manifest.spec().queries(query).id()) = ComputeQueryWatermark(previous, parts, query);
   }
   AddMarkerLimits(previous, MergeMarkerBounds(parts), pending);
   for (const proto::PartSaved& part : parts) {

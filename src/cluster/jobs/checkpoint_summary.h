@@ -5,11 +5,13 @@
 #include <vector>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/query_records.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {
 
 struct QuerySummary {
+  QueryId id = 0;
   std::string sink_name;
   int sink_index = 0;
   bool is_native = true;

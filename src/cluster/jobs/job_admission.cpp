@@ -5,21 +5,15 @@
 
 #include <algorithm>
 
-#include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
-#include "checkpoint/plan_identity.h"
 #include "checkpoint/savepoint.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/handover/handover.h"
 #include "cluster/handover/job_role.h"
-#include "cluster/publishing/sink_claims.h"
-#include "job_change/due_results.h"
-#include "job_change/job_change.h"
-#include "job_change/ordered_results.h"
-#include "job_change/plan_continuation.h"
+#include "job_change/job_edit.h"
 #include "plan/refusals.h"
 #include "replay/input_checks.h"
 
@@ -79,26 +73,6 @@ proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
   return manifest;
 }
 
-// With `assumes_clean_stop`, it omits the refusals that a stop at the manifest's checkpoint would end.
-ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, proto::JobSpec spec,
-                      const PhysicalPlan& submitted_plan, proto::Manifest& manifest, bool assumes_clean_stop = false) {
-  const PhysicalPlan plan = DefineJob(submitted_plan, manifest, spec);
-  const AuditReader read_audit = [&](const auto& consume) {
-    ReadAuditTrail(store, record.job_id(), manifest, consume);
-  };
-  const bool has_failed = record.state() == proto::JobRecord::FAILED;
-  const int64_t saved_boundary = GetWindowEndBounds(manifest.identity()).after;
-  ChangeReport changes =
-      ApplyJobToManifest(spec, plan, record.is_drained() || assumes_clean_stop, has_failed, read_audit, manifest);
-  CheckNewSinkInputs(plan, manifest);
-  PinInputStarts(plan.logical_plan, plan.connectors, manifest);
-  CheckMovedCutover(plan.logical_plan, plan.connectors, manifest, saved_boundary);
-  if (assumes_clean_stop) return changes;
-  ProtectDueResults(store, plan, has_failed, manifest, changes);
-  ProtectOrderedResults(store, plan, manifest);
-  return changes;
-}
-
 // Returns the savepoint that `spec` names, unless the job has already been restored from it or has gone on since.
 // Sets `warning` if it ignores an unreadable one.
 std::optional<proto::Savepoint> SelectSavepoint(ObjectStore& store, const proto::JobRecord& record,
@@ -138,11 +112,9 @@ std::optional<proto::Savepoint> SelectSavepoint(ObjectStore& store, const proto:
       record.name(), checkpoint_id);
 }
 
-// Applies the job to the savepoint's manifest.
-ChangeReport ApplyJobToSavepoint(const proto::JobSpec& spec, const PhysicalPlan& plan, proto::Savepoint& savepoint) {
-  *savepoint.mutable_manifest() = GetRelocatableManifest(savepoint);
-  return ApplyJob(*OpenObjectStore(spec.savepoint_location()), savepoint.record(), spec, plan,
-                  *savepoint.mutable_manifest());
+JobEdit ComputeSavepointEdit(const proto::Savepoint& savepoint, const proto::JobSpec& spec, const PhysicalPlan& plan) {
+  return ComputeJobEdit(*OpenObjectStore(spec.savepoint_location()), savepoint.record(),
+                        GetRelocatableManifest(savepoint), spec, plan);
 }
 
 // Returns the record of the restored job.
@@ -171,12 +143,12 @@ proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name,
 }
 
 // `record` and `manifest` are those before the admission.
-Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manifest manifest, const Handover& handover,
-                       const proto::JobSpec& spec, const PhysicalPlan& plan, std::string manifest_key,
-                       JobIdReservations& reservations) {
+Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, const proto::Manifest& manifest,
+                       const Handover& handover, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                       std::string manifest_key, JobIdReservations& reservations) {
   handover.CheckNoOtherSuccessor(store);
   handover.CheckPredecessorIsDrained();
-  ChangeReport changes;
+  JobEdit edit;
   std::string warning;
   std::optional<proto::Savepoint> savepoint = handover.GetInheritedCheckpoint();
   const bool is_inherited = savepoint.has_value();
@@ -188,18 +160,19 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manif
     record.set_restored_location(spec.savepoint_location());
     if (spec.role() == proto::TRIAL) RecordOriginalLocations(*savepoint, record);
     const auto source_store = is_inherited ? handover.predecessor_store() : OpenObjectStore(spec.savepoint_location());
-    changes = is_inherited ? ApplyJob(*source_store, savepoint->record(), spec, plan, *savepoint->mutable_manifest())
-                           : ApplyJobToSavepoint(spec, plan, *savepoint);
+    edit = is_inherited ? ComputeJobEdit(*source_store, savepoint->record(), savepoint->manifest(), spec, plan)
+                        : ComputeSavepointEdit(*savepoint, spec, plan);
+    *savepoint->mutable_manifest() = std::move(edit.manifest);
     ImportSavepoint(*source_store, store, replaced_manifest_key, *savepoint);
-    manifest = savepoint->manifest();
+    edit.manifest = savepoint->manifest();
   } else {
-    changes = ApplyJob(store, record, spec, plan, manifest);
+    edit = ComputeJobEdit(store, record, manifest, spec, plan);
   }
   if (record.state() == proto::JobRecord::FINISHED) return {record};
 
-  handover.ApplyToJob(ContinueStoredPlan(plan, manifest, spec.working_directory()), record, manifest);
-  manifest.clear_definition();  // That of a savepoint or a predecessor is in another store.
-  WriteCheckpointRecord(store, manifest_key, manifest);
+  handover.ApplyToJob(edit.plan, record, edit.manifest);
+  edit.manifest.clear_definition();  // That of a savepoint or a predecessor is in another store.
+  WriteCheckpointRecord(store, manifest_key, edit.manifest);
   record.set_manifest_key(manifest_key);
   record.set_state(proto::JobRecord::RUNNING);
   record.set_attempt_id(0);
@@ -209,7 +182,7 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, proto::Manif
   handover.RetirePredecessor(store, record);
   const std::string refusals = DescribeRefusals(plan.logical_plan);
   warning += (warning.empty() || refusals.empty() ? "" : "\n") + refusals;
-  return {record, changes, warning};
+  return {record, edit.changes, warning};
 }
 
 // Returns std::nullopt unless the job would inherit its predecessor's checkpoint.
@@ -217,25 +190,24 @@ std::optional<ChangeReport> PreviewHandover(ObjectStore& store, const proto::Job
                                             const proto::JobSpec& spec, const PhysicalPlan& plan) {
   const Handover handover(record, checkpoint_id, spec, plan);
   handover.CheckNoOtherSuccessor(store);
-  std::optional<proto::Savepoint> inherited = handover.GetInheritedCheckpoint();
+  const std::optional<proto::Savepoint> inherited = handover.GetInheritedCheckpoint();
   if (!inherited) return std::nullopt;
-  return ApplyJob(*handover.predecessor_store(), inherited->record(), spec, plan, *inherited->mutable_manifest());
+  return ComputeJobEdit(*handover.predecessor_store(), inherited->record(), inherited->manifest(), spec, plan).changes;
 }
 
 // `record` is from the log entry with `sequence`.
 DryRunReport PreviewActiveJob(ObjectStore& store, uint64_t sequence, const proto::JobRecord& record,
-                              const proto::JobSpec& spec, const PhysicalPlan& plan, proto::Manifest manifest) {
+                              const proto::JobSpec& spec, const PhysicalPlan& plan, const proto::Manifest& manifest) {
   DryRunReport report;
   try {
-    proto::Manifest killed_manifest = manifest;
-    return {ApplyJob(store, record, spec, plan, killed_manifest)};
+    return {ComputeJobEdit(store, record, manifest, spec, plan).changes};
   } catch (const PlanError& error) {
     report.refusal_without_stop = error.what();
   } catch (const JobError&) {
     // A job that has replaced the checkpoint's parts was not killed.
     if (!ReadEntryAfter(store, sequence)) throw;
   }
-  report.changes = ApplyJob(store, record, spec, plan, manifest, /*assumes_clean_stop=*/true);
+  report.changes = ComputeJobEdit(store, record, manifest, spec, plan, /*assumes_clean_stop=*/true).changes;
   return report;
 }
 
@@ -296,8 +268,8 @@ DryRunReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
     }
     if (const auto changes = PreviewHandover(store, *record, manifest.checkpoint_id(), spec, plan)) return {*changes};
     if (std::string warning; SelectSavepoint(store, *record, manifest, spec, warning)) break;
-    if (!IsJobActive(*record)) return {ApplyJob(store, *record, spec, plan, manifest)};
-    return PreviewActiveJob(store, entry.sequence(), *record, spec, plan, std::move(manifest));
+    if (!IsJobActive(*record)) return {ComputeJobEdit(store, *record, manifest, spec, plan).changes};
+    return PreviewActiveJob(store, entry.sequence(), *record, spec, plan, manifest);
   }
   if (spec.savepoint_location().empty()) {
     for (const Query& query : plan.logical_plan.queries) EnforceRefusals(query);
@@ -305,8 +277,7 @@ DryRunReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
     PinInputStarts(plan.logical_plan, plan.connectors, manifest);
     return {};
   }
-  proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
-  return {ApplyJobToSavepoint(spec, plan, savepoint)};
+  return {ComputeSavepointEdit(ReadSavepoint(*OpenObjectStore(spec.savepoint_location())), spec, plan).changes};
 }
 
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,

@@ -29,25 +29,23 @@ std::vector<OutputGap> ListDestinationGaps(const PhysicalPlan& plan, const proto
   return gaps;
 }
 
-// Returns the query indexes by the table index of their sink.
-std::map<int, std::vector<int>> GroupQueriesBySink(const PhysicalPlan& plan) {
-  std::map<int, std::vector<int>> sink_queries;
-  const std::vector<Query>& queries = plan.logical_plan.queries;
-  for (int query = 0; query < std::ssize(queries); ++query)
-    sink_queries[queries[query].sink->table_index].push_back(query);
+std::map<TableId, std::vector<QueryId>> GroupQueriesBySink(const PhysicalPlan& plan, const proto::JobSpec& spec) {
+  std::map<TableId, std::vector<QueryId>> sink_queries;
+  for (int index = 0; index < spec.queries_size(); ++index)
+    sink_queries[plan.logical_plan.queries.at(index).sink->table_index].push_back(spec.queries(index).id());
   return sink_queries;
 }
 
 // The result ignores gaps.
-MarkerWatermarks GetDestinationWatermarks(const std::map<int, std::vector<int>>& sink_queries,
+MarkerWatermarks GetDestinationWatermarks(const std::map<TableId, std::vector<QueryId>>& sink_queries,
                                           const proto::PendingCheckpoint& checkpoint,
                                           const std::set<int>& table_indexes) {
   int64_t limit = kMaxWatermark;
   int64_t output_watermark = kMaxWatermark;
   for (const int table_index : table_indexes) {
     limit = std::min(limit, GetMarkerLimit(checkpoint, table_index));
-    for (const int query : sink_queries.at(table_index))
-      output_watermark = std::min(output_watermark, checkpoint.query_watermarks(query));
+    for (const QueryId id : sink_queries.at(table_index))
+      output_watermark = std::min(output_watermark, GetQueryWatermark(checkpoint, id));
   }
   return {std::min(limit, output_watermark), output_watermark};
 }
@@ -59,7 +57,8 @@ int64_t GetDrainedWatermark(const PhysicalPlan& plan, const proto::JobRecord& jo
   std::set<int> table_indexes = ListTablesOfDestination(job, table_index);
   std::erase_if(table_indexes, [&](int index) { return !plan.connectors.sinks.contains(index); });
   return std::min(
-      GetDestinationWatermarks(GroupQueriesBySink(plan), *manifest.pending().rbegin(), table_indexes).watermark,
+      GetDestinationWatermarks(GroupQueriesBySink(plan, manifest.spec()), *manifest.pending().rbegin(), table_indexes)
+          .watermark,
       FindWatermarkLimit(ListDestinationGaps(plan, manifest.spec(), table_indexes)));
 }
 
@@ -68,7 +67,7 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
                                          std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
                                          FailureHandler on_failure)
     : plan_(std::move(plan)),
-      sink_queries_(GroupQueriesBySink(*plan_)),
+      sink_queries_(GroupQueriesBySink(*plan_, manifest->spec())),
       job_id_(job.job_id()),
       history_(GetAttemptHistory(job, *manifest)),
       baselines_(ComputeMarkerBaselines(*plan_, job, *manifest)),

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "checkpoint/query_records.h"
 #include "cluster/node_context.h"
 #include "connectors/completeness_marker.h"
 
@@ -60,7 +61,7 @@ class CompletenessTracker {
   void UpdateMarker(Destination& sink);
 
   std::shared_ptr<const PhysicalPlan> plan_;
-  std::map<int, std::vector<int>> sink_queries_;  // Query indexes by table index.
+  std::map<TableId, std::vector<QueryId>> sink_queries_;
   std::string job_id_;
   CheckpointHistory history_;
   std::map<int, MarkerBaseline> baselines_;  // By table index.

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "checkpoint/query_records.h"
 #include "checkpoint/sink_destinations.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/publishing/timing_bounds.h"
@@ -56,7 +57,7 @@ std::map<uint64_t, int64_t> FindSinkWatermarks(const proto::Manifest& manifest, 
   for (int index = 0; index < manifest.identity().queries_size(); ++index) {
     const uint64_t location = locations.at(manifest.identity().queries(index).sink_index());
     int64_t& watermark = watermarks.try_emplace(location, kMaxWatermark).first->second;
-    watermark = std::min(watermark, manifest.pending().rbegin()->query_watermarks().at(index));
+    watermark = std::min(watermark, GetSavedWatermark(manifest, index));
   }
   return watermarks;
 }
@@ -89,10 +90,8 @@ std::map<uint64_t, uint64_t> ComputePlanHashes(const proto::Manifest& manifest, 
   std::map<uint64_t, std::multiset<std::string>> descriptions;
   for (int index = 0; index < identity.queries_size(); ++index) {
     const Identity::Query& query = identity.queries(index);
-    std::string text =
-        fmt::format("{} {} {}", query.fingerprint(),
-                    index < spec.min_window_starts_size() ? spec.min_window_starts(index) : kMinWatermark,
-                    index < spec.start_checkpoint_ids_size() ? spec.start_checkpoint_ids(index) : 0);
+    std::string text = fmt::format("{} {} {}", query.fingerprint(), spec.queries(index).min_window_start(),
+                                   spec.queries(index).start_checkpoint_id());
     for (const int table_index : query.source_indexes()) text += '\n' + tables.at(table_index);
     descriptions[locations.at(query.sink_index())].insert(std::move(text));
   }

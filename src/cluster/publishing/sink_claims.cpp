@@ -8,24 +8,9 @@
 #include "cluster/publishing/marker_baselines.h"
 #include "connectors/sink_committer.h"
 #include "connectors/sink_errors.h"
+#include "job_change/sink_change.h"
 
 namespace lockstep {
-namespace {
-
-bool IsNewSink(const proto::Manifest& manifest, int table_index) {
-  return manifest.checkpoint_id() == 0 || std::ranges::count(manifest.new_sink_indexes(), table_index) != 0;
-}
-
-}  // namespace
-
-void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  for (const proto::PlanIdentity::Query& query : manifest.identity().queries()) {
-    const auto is_bounded = [&](int table_index) { return plan.connectors.sources.at(table_index)->IsBounded(); };
-    if (!IsNewSink(manifest, query.sink_index()) || std::ranges::all_of(query.source_indexes(), is_bounded)) continue;
-    const std::string& error = plan.connectors.sinks.at(query.sink_index())->GetProperties().unbounded_input_error;
-    if (!error.empty()) throw PlanError("{}", error);
-  }
-}
 
 void SinkClaims::AdoptClaims(const proto::JobRecord& job) {
   for (const proto::SinkDestination& destination : job.destinations()) AdoptClaim(destination);

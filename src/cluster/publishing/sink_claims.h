@@ -8,9 +8,6 @@
 
 namespace lockstep {
 
-// Throws PlanError for a new sink that does not suit its unbounded input. `manifest` must have the identity of `plan`.
-void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifest);
-
 // Claims the sinks of one job on the leader. Use it on the executor.
 class SinkClaims {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/query_records.h"
 #include "physical/sink_order.h"
 
 namespace lockstep {
@@ -82,7 +83,7 @@ void AddSinkLayouts(const PhysicalPlan& plan, const proto::Manifest& previous,
                     const std::vector<proto::PartSaved>& parts, uint64_t bytes_per_writer, proto::Manifest& manifest) {
   proto::PendingCheckpoint& checkpoint = *manifest.mutable_pending()->rbegin();
   const bool has_due_results = std::ranges::any_of(parts, &proto::PartSaved::has_due_results);
-  const auto& row_counts = previous.statistics().output_row_counts();
+  const auto& row_counts = previous.statistics().output_row_counts_by_query_id();
   for (const auto& [table_index, sink] : plan.connectors.sinks) {
     if (sink->GetProperties().partitioner == nullptr) continue;
     proto::SinkLayout& layout = *checkpoint.add_sink_layouts();
@@ -94,8 +95,9 @@ void AddSinkLayouts(const PhysicalPlan& plan, const proto::Manifest& previous,
     int64_t watermark = kMaxWatermark;
     for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index) {
       if (plan.logical_plan.queries[index].sink->table_index != table_index) continue;
-      watermark = std::min(watermark, checkpoint.query_watermarks(index));
-      if (index < row_counts.size()) layout.set_first_row_number(layout.first_row_number() + row_counts[index]);
+      const QueryId id = manifest.spec().queries(index).id();
+      watermark = std::min(watermark, GetQueryWatermark(checkpoint, id));
+      layout.set_first_row_number(layout.first_row_number() + GetQueryCount(row_counts, id));
     }
     uint64_t byte_count = layout.staged_bytes();
     if (const auto held_layouts = ListHeldLayouts(previous.pending(), table_index); !held_layouts.empty()) {

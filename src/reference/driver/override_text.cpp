@@ -7,6 +7,8 @@
 #include <array>
 #include <fstream>
 
+#include "plan/table_replacement.h"
+
 namespace lockstep {
 namespace {
 
@@ -18,6 +20,7 @@ constexpr std::array<std::string_view, 12> kKindNames = {
     "active",  "pass_table", "shift_timestamps",   "end_partition", "accept_watermark",  "propagate_idleness"};
 
 constexpr const char* kNameKind = "name_partition";
+constexpr const char* kTablesKind = "name_tables";
 
 bool HasWatermark(Kind kind) {
   return kind == Kind::kAdvance || kind == Kind::kOutlier || kind == Kind::kStartAppendOrder ||
@@ -93,7 +96,63 @@ WatermarkOverride DecodeOverride(const LogicalPlan& plan, const nlohmann::json& 
   return entry;
 }
 
+// Returns how many earlier declarations and hints have the declared name of `table`.
+int64_t CountEarlierDeclarations(const LogicalPlan& plan, const TableDefinition& table) {
+  return std::ranges::count_if(plan.tables, [&](const TablePtr& other) {
+    return other->declared_name == table.declared_name && other->declaration_index < table.declaration_index;
+  });
+}
+
+// The listed tables exchange their ids. A replay of only some queries need not declare all of them.
+void DecodeTableNames(const nlohmann::json& object, LogicalPlan& plan, JobConnectors& connectors) {
+  std::vector<TableAssignment> listed_tables;
+  std::set<TableId> ids;
+  std::set<std::string> names;
+  for (const nlohmann::json& entry : object.at("tables")) {
+    const auto table = std::ranges::find_if(plan.tables, [&](const TablePtr& candidate) {
+      return entry.at("declared_name") == candidate->declared_name &&
+             GetInteger(entry, "occurrence", 0, INT32_MAX) == CountEarlierDeclarations(plan, *candidate);
+    });
+    if (table == plan.tables.end()) continue;
+    listed_tables.push_back({entry.at("name"), (*table)->declaration_index});
+    if (!ids.insert((*table)->table_index).second || !names.insert(listed_tables.back().name).second)
+      throw PlanError("'tables' lists table `{}` twice", listed_tables.back().name);
+  }
+  std::vector<TableAssignment> assignments = ListTableAssignments(plan);
+  auto listed_table = listed_tables.begin();
+  for (TableId id = 0; id < std::ssize(assignments); ++id) {
+    if (ids.contains(id)) {
+      assignments[id] = *listed_table++;
+    } else {
+      while (assignments[id].declaration_index >= 0 && !names.insert(assignments[id].name).second)
+        assignments[id].name += fmt::format("_{}", id);
+    }
+  }
+  if (assignments == ListTableAssignments(plan)) return;
+  plan = AssignTables(std::move(plan), assignments);
+  connectors = CreateConnectors(plan, std::filesystem::current_path());
+}
+
 }  // namespace
+
+std::optional<nlohmann::json> EncodeTableNames(const LogicalPlan& plan, const JobConnectors& connectors) {
+  std::vector<TablePtr> sources;
+  sources.reserve(connectors.sources.size());
+  for (const auto& [id, source] : connectors.sources) sources.push_back(plan.tables[id]);
+  const auto has_compiled_name = [&](const TablePtr& table) {
+    return !table->IsRedeclared() && (!table->hint_suffix.empty() || CountEarlierDeclarations(plan, *table) == 0);
+  };
+  if (std::ranges::is_sorted(sources, {}, &TableDefinition::declaration_index) &&
+      std::ranges::all_of(sources, has_compiled_name))
+    return std::nullopt;
+  nlohmann::json object = {{"kind", kTablesKind}};
+  for (const TablePtr& table : sources) {
+    object["tables"].push_back({{"name", table->name},
+                                {"declared_name", table->declared_name},
+                                {"occurrence", CountEarlierDeclarations(plan, *table)}});
+  }
+  return std::make_optional(std::move(object));
+}
 
 nlohmann::json EncodeOverride(const LogicalPlan& plan, const WatermarkOverride& entry) {
   nlohmann::json object = {{"kind", kKindNames.at(static_cast<size_t>(entry.kind))},
@@ -123,7 +182,7 @@ nlohmann::json EncodePartitionName(const TableDefinition& table, int partition_i
   return object;
 }
 
-std::vector<WatermarkOverride> ReadOverrideFile(const LogicalPlan& plan, const std::filesystem::path& path,
+std::vector<WatermarkOverride> ReadOverrideFile(LogicalPlan& plan, const std::filesystem::path& path,
                                                 JobConnectors& connectors) {
   std::ifstream file(path);
   if (!file) throw PlanError("cannot read the override file '{}'", path.string());
@@ -133,7 +192,11 @@ std::vector<WatermarkOverride> ReadOverrideFile(const LogicalPlan& plan, const s
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     try {
       const nlohmann::json object = nlohmann::json::parse(line);
-      if (object.value("kind", "") == kNameKind) {
+      if (object.value("kind", "") == kTablesKind) {
+        if (!overrides.empty() || !connectors.replayed_partitions.empty())
+          throw PlanError("the entry of kind '{}' must be the first", kTablesKind);
+        DecodeTableNames(object, plan, connectors);
+      } else if (object.value("kind", "") == kNameKind) {
         DecodePartitionName(plan, object, connectors);
       } else {
         overrides.push_back(DecodeOverride(plan, object));

@@ -84,7 +84,7 @@ class TermReducer {
               WideSumNullability wide_sums)
       : input_(input),
         wide_sums_(wide_sums),
-        has_exact_cost_(purpose == FormPurpose::kCostEstimate &&
+        has_exact_cost_(purpose == FormPurpose::kCostEstimate && wide_sums != WideSumNullability::kSavedInCosts &&
                         std::ranges::any_of(aggregate.terms, [&](const AggregateTerm& term) {
                           return NeedsExactNullability(term, input, wide_sums);
                         })) {

@@ -18,8 +18,9 @@ struct AggregateForm {
 // calls whose value depends on the form, so that the others keep the accumulators of saved plans.
 enum class FormPurpose { kCostEstimate, kExecution };
 
-// The nullability of the argument of a DECIMAL sum that may overflow: Flink's, or the one in saved plans.
-enum class WideSumNullability { kExact, kSaved };
+// The nullability of the argument of a DECIMAL sum that may overflow: Flink's, or the one in saved plans. With
+// kSavedInCosts, the cost estimate also has the nullability of the execution, as up to release 0.2.0.
+enum class WideSumNullability { kExact, kSaved, kSavedInCosts };
 
 // Returns the written form of `relation`, which is an aggregate, and then the result of each rewrite.
 std::vector<AggregateForm> ListAggregateForms(const Relation& relation, FormPurpose purpose,

@@ -178,9 +178,9 @@ std::map<size_t, AggregateForm> FindCheapestForms(const Relation& relation, cons
 
 // Returns the forms that Flink may choose, or those of saved plans if they include these and the first form.
 std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Consumer& consumer,
-                                              bool needs_filtered_call) {
+                                              bool needs_filtered_call, WideSumNullability saved_nullability) {
   const auto exact_forms = FindCheapestForms(relation, consumer, needs_filtered_call, WideSumNullability::kExact);
-  const auto saved_forms = FindCheapestForms(relation, consumer, needs_filtered_call, WideSumNullability::kSaved);
+  const auto saved_forms = FindCheapestForms(relation, consumer, needs_filtered_call, saved_nullability);
   const bool keeps_saved_forms = saved_forms.contains(0) && std::ranges::all_of(exact_forms, [&](const auto& entry) {
                                    return saved_forms.contains(entry.first);
                                  });
@@ -203,14 +203,16 @@ bool HasUncertainSlicing(const AggregateRelation& aggregate, const RelationPtr& 
 }
 
 // Sets AggregateTerm::key_replacement among `terms`, which are executed for the aggregate `relation`.
-void MarkKeyAverages(const Relation& relation, const Consumer& consumer, std::vector<AggregateTerm>& terms) {
+void MarkKeyAverages(const Relation& relation, const Consumer& consumer, WideSumNullability saved_nullability,
+                     std::vector<AggregateTerm>& terms) {
   const auto& aggregate = std::get<AggregateRelation>(relation.operation);
   const auto is_key_average = [&](const AggregateTerm& term) {
     return term.function == AggregateFunction::kAvg && !term.filter && term.argument->type.kind == TypeKind::kBigInt &&
            ReadsKey(term, aggregate);
   };
   if (aggregate.expanded_key_count > 0 || std::ranges::none_of(terms, is_key_average)) return;
-  const std::vector<AggregateForm> forms = ListCandidateForms(relation, consumer, /*needs_filtered_call=*/true);
+  const std::vector<AggregateForm> forms =
+      ListCandidateForms(relation, consumer, /*needs_filtered_call=*/true, saved_nullability);
   const auto keeps_average = [&](const AggregateForm& form) { return std::ranges::any_of(form.terms, is_key_average); };
   if (std::ranges::all_of(forms, keeps_average)) return;
   const KeyReplacement replacement =
@@ -220,11 +222,13 @@ void MarkKeyAverages(const Relation& relation, const Consumer& consumer, std::ve
   }
 }
 
-RelationPtr ChooseAggregateForm(const Relation& relation, const RelationPtr& input, const Consumer& consumer) {
+RelationPtr ChooseAggregateForm(const Relation& relation, const RelationPtr& input, const Consumer& consumer,
+                                WideSumNullability saved_nullability) {
   AggregateRelation aggregate = std::get<AggregateRelation>(relation.operation);
-  const std::vector<AggregateForm> candidates = ListCandidateForms(relation, consumer, /*needs_filtered_call=*/false);
+  const std::vector<AggregateForm> candidates =
+      ListCandidateForms(relation, consumer, /*needs_filtered_call=*/false, saved_nullability);
   AggregateForm form = CombineAggregateForms(aggregate, candidates);
-  MarkKeyAverages(relation, consumer, form.terms);
+  MarkKeyAverages(relation, consumer, saved_nullability, form.terms);
   ReplaceNullVariances(aggregate, *input, consumer, form.outputs);
   aggregate.has_uncertain_slicing |= HasUncertainSlicing(aggregate, input, candidates.size());
 
@@ -304,11 +308,13 @@ bool ProjectsAggregate(const Relation& relation) {
          (std::holds_alternative<ProjectRelation>(relation.operation) && ProjectsAggregate(*relation.inputs[0]));
 }
 
-RelationPtr ReduceForConsumer(const RelationPtr& relation, const Consumer& consumer) {
+RelationPtr ReduceForConsumer(const RelationPtr& relation, const Consumer& consumer,
+                              WideSumNullability saved_nullability) {
   std::vector<RelationPtr> inputs = relation->inputs;
-  for (RelationPtr& input : inputs) input = ReduceForConsumer(input, DeriveInputConsumer(*relation, *input, consumer));
+  for (RelationPtr& input : inputs)
+    input = ReduceForConsumer(input, DeriveInputConsumer(*relation, *input, consumer), saved_nullability);
   if (std::holds_alternative<AggregateRelation>(relation->operation))
-    return ChooseAggregateForm(*relation, inputs[0], consumer);
+    return ChooseAggregateForm(*relation, inputs[0], consumer, saved_nullability);
   const auto* filter = std::get_if<FilterRelation>(&relation->operation);
   if (filter != nullptr && ProjectsAggregate(*inputs[0])) {
     return FilterBelowProjections(filter->conjuncts, inputs[0], relation->location);
@@ -319,10 +325,12 @@ RelationPtr ReduceForConsumer(const RelationPtr& relation, const Consumer& consu
 
 }  // namespace
 
-RelationPtr ReduceAggregates(const RelationPtr& relation, bool has_sink_cast) {
-  return ReduceForConsumer(relation, {.forward_counts = std::vector<int>(relation->columns.size(), 1),
-                                      .sink_cast = has_sink_cast ? SinkCast::kPresent : SinkCast::kAbsent,
-                                      .precedes_sink = true});
+RelationPtr ReduceAggregates(const RelationPtr& relation, bool has_sink_cast, bool keeps_earlier_forms) {
+  return ReduceForConsumer(relation,
+                           {.forward_counts = std::vector<int>(relation->columns.size(), 1),
+                            .sink_cast = has_sink_cast ? SinkCast::kPresent : SinkCast::kAbsent,
+                            .precedes_sink = true},
+                           keeps_earlier_forms ? WideSumNullability::kSavedInCosts : WideSumNullability::kSaved);
 }
 
 }  // namespace lockstep

@@ -128,7 +128,8 @@ void PruneUnusedColumns(QueryState& state) {
 }
 
 void ReduceQueryAggregates(QueryState& state) {
-  state.relation = ReduceAggregates(state.relation, /*has_sink_cast=*/!state.input.cast_columns.empty());
+  state.relation = ReduceAggregates(state.relation, /*has_sink_cast=*/!state.input.cast_columns.empty(),
+                                    state.options.keeps_earlier_aggregate_forms);
 }
 
 void CreateRoots(QueryState& state) {

@@ -33,8 +33,9 @@ enum class PruningPhase { kBeforeReduction, kUnknown, kAfterReduction };
 RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns, PruningPhase phase);
 
 // Expresses variances in sums and counts, and also averages and sums where Flink's cost model prefers that.
-// `has_sink_cast` tells whether any column of the query has another type than the sink's.
-RelationPtr ReduceAggregates(const RelationPtr& relation, bool has_sink_cast);
+// `has_sink_cast` tells whether any column of the query has another type than the sink's. `keeps_earlier_forms` is
+// CompileOptions::keeps_earlier_aggregate_forms.
+RelationPtr ReduceAggregates(const RelationPtr& relation, bool has_sink_cast, bool keeps_earlier_forms);
 
 // Both throw PlanError for a query whose operators Flink's optimizer may replace by others with different results.
 void RefuseRemovableRelations(const RelationPtr& relation);

@@ -26,6 +26,7 @@ from kafka_jobs import (
 )
 from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, run_lockstep
 from server_process import wait_until
+from store_contents import read_store_bytes, read_stored_plans
 
 pytestmark = pytest.mark.xdist_group("kafka_source")
 
@@ -309,8 +310,7 @@ def test_secure_source_and_sink(kafka, driver, tmp_path, protocol, mechanism):
     source, sink = (get_secure_options(kafka, name, protocol, mechanism) for name in (topic, output_topic))
     run_job(write_job(tmp_path, source | BOUNDED, sink))
     assert consume_ids(driver, output_topic) == list(range(20000))
-    stored_files = [path for path in (tmp_path / ".lockstep").rglob("*") if path.is_file()]
-    assert stored_files and not any(SASL_PASSWORD.encode() in path.read_bytes() for path in stored_files)
+    assert read_stored_plans(tmp_path) and SASL_PASSWORD.encode() not in read_store_bytes(tmp_path)
 
 
 @pytest.mark.parametrize("encryption_options", [[], ["-legacy"]])

@@ -2,8 +2,9 @@
 
 import pytest
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
-from postgres_jobs import prepare_database_case, read_store_bytes, write_copy_job
+from postgres_jobs import prepare_database_case, write_copy_job
 from postgres_server import PASSWORD, PASSWORD_VARIABLE
+from store_contents import read_store_bytes
 
 FILE_SOURCE = {"connector": "filesystem", "path": "charges.csv", "format": "csv"}
 CREATE_INVOICES = "CREATE TABLE invoices (id integer, amount numeric(8, 2))"

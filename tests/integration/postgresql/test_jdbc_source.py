@@ -5,8 +5,9 @@ from background_process import RunningJob
 from cluster_client import get_status, start_cluster, submit_job, wait_for_nodes
 from kafka_jobs import format_options
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
-from postgres_jobs import prepare_database_case, read_store_bytes, write_copy_job
+from postgres_jobs import prepare_database_case, write_copy_job
 from postgres_server import PASSWORD
+from store_contents import read_store_bytes
 
 FILE_SINK = {"connector": "filesystem", "path": "output/invoices", "format": "csv"}
 JOIN_TEMPLATE = """

@@ -149,6 +149,13 @@ def test_life_cycles_with_spilled_state_and_avro_sinks_lose_no_row(tmp_path):
         assert count_name in report
 
 
+@pytest.mark.usefixtures("require_micromamba")
+def test_life_cycles_with_edited_declarations_lose_no_row(tmp_path):
+    report = run_life_cycle_fuzzer(tmp_path, "--sequences=12", "--profiles=declarations", "--step-kinds=edit")
+    for kind in ("declaration order", "dropped table", "hints", "sink name swap"):
+        assert f"edit accepted: {kind}" in report
+
+
 def test_life_cycle_reader_sees_exactly_the_rows_below_the_high_watermark(driver, monkeypatch):
     topic = "life-cycle-open-transaction"
     monkeypatch.syspath_prepend(PROJECT_ROOT)

@@ -12,6 +12,7 @@ from cluster_client import get_status, start_cluster, start_node, submit_job, wa
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from server_process import find_free_port
+from store_contents import read_store_bytes, read_stored_plans
 
 SECRET = "correct-horse-battery"
 JSON_TYPE = {"Content-Type": "application/json"}
@@ -179,8 +180,7 @@ def test_secret_in_other_syntax_or_in_a_comment_is_not_stored(prefix, expected_s
     (tmp_path / "live.sql").write_text(sql)
     with start_node(tmp_path):
         assert SECRET not in submit_job(tmp_path, "live.sql", expected_status=expected_status).stderr
-    paths = [path for path in (tmp_path / ".lockstep").rglob("*") if path.is_file()]
-    assert not any(SECRET.encode() in path.read_bytes() for path in paths)
+    assert SECRET.encode() not in read_store_bytes(tmp_path)
 
 
 def test_secrets_reach_neither_store_nor_log(tmp_path):
@@ -193,6 +193,6 @@ def test_secrets_reach_neither_store_nor_log(tmp_path):
         submit_job(tmp_path, "variable.sql")
         cluster.wait_until(lambda: get_status(tmp_path, "variable")["error"], "a connection error")
         texts += [json.dumps(get_status(tmp_path)), cluster.read_log()]
-    texts += [path.read_text(errors="replace") for path in (tmp_path / ".lockstep").rglob("*") if path.is_file()]
-    assert any("${env:KAFKA_PASSWORD}" in text for text in texts)
+    texts.append(read_store_bytes(tmp_path).decode(errors="replace"))
+    assert b"${env:KAFKA_PASSWORD}" in read_stored_plans(tmp_path)[0]
     assert not any(SECRET in text for text in texts)

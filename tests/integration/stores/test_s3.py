@@ -19,6 +19,7 @@ from live_job import compute_expected_rows, write_live_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from minio_server import BUCKET, SECRET_ACCESS_KEY
 from s3_jobs import download, list_keys
+from store_contents import decompress_plan
 
 pytestmark = pytest.mark.xdist_group("minio")
 
@@ -138,7 +139,9 @@ def test_secret_key_and_token_reach_neither_store_nor_log(minio, tmp_path):
         submit_job(tmp_path, "job.sql", "--wait", *arguments)
     assert read_output_ids(minio, prefix) == list(range(10))
     contents = [cluster.read_log().encode(), *(download(minio, key) for key in list_keys(minio, prefix))]
-    assert any(b"CREATE TABLE" in content for content in contents)
+    definitions = [content for content in contents if b"CREATE TABLE" in content]
+    assert definitions
+    contents += map(decompress_plan, definitions)
     assert not any(secret.encode() in content for secret in (SECRET_ACCESS_KEY, TOKEN) for content in contents)
 
 

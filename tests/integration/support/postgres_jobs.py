@@ -22,7 +22,3 @@ def write_copy_job(directory, source_options, sink_options, columns="id INT, amo
         f"CREATE TABLE invoices ({columns}) WITH ({format_options(sink_options)});\n"
         "INSERT INTO invoices SELECT * FROM charges;\n"
     )
-
-
-def read_store_bytes(directory):
-    return b"".join(path.read_bytes() for path in (directory / ".lockstep").rglob("*") if path.is_file())

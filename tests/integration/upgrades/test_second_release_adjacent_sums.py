@@ -2,12 +2,10 @@
 
 import subprocess
 
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_savepoints import SAVEPOINT_DIRECTORY
 
 
-@mark_known_bug(393, is_deterministic=True)
 def test_sum_of_if_beside_double_sum_resumes(tmp_path):
     archive_path = SAVEPOINT_DIRECTORY / "identity-0.2.0-sum-beside-double-sum.tar.xz"
     subprocess.run(["tar", "--extract", "--file", archive_path], cwd=tmp_path, check=True)
