@@ -17,6 +17,11 @@ that waits for the store. So the successor finds the session by an advisory lock
 
 Forty sinks on three nodes would exceed the server's 100 sessions, so a process pools 8 for each endpoint.
 
+## Concurrent transactions
+
+The first version wrote a unit in one transaction, and so used one core of the server: 0.37 million rows per second beside Flink's 0.31 with four sessions (one run of
+`bench/run_connectors.py` with 1.5 million rows, on a loaded machine). A unit is now written in rounds of 8 MiB, each in up to 8 parts with their own rows in the unit table.
+
 ## Upserts
 
 Units of different shards have no order, so after rescaling an older total could replace a newer one. A sink with a key therefore has a `SinkPartitioner`, like a topic, and

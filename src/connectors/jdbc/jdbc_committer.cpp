@@ -4,12 +4,19 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <future>
 
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/sink_errors.h"
 
 namespace lockstep {
 namespace {
+
+// A unit is written in rounds of about this size, each in parts with concurrent transactions, because one session of
+// the server uses one core. Changing these would change the content of the parts that a restored job publishes again.
+constexpr size_t kRoundSize = size_t{8} << 20;
+constexpr size_t kMinPartSize = size_t{256} << 10;
+constexpr size_t kMaxPartCount = 8;
 
 // Writes rows to the sink's table in the connection's open transaction.
 class RowWriter {
@@ -58,13 +65,22 @@ class RowWriter {
   std::string upsert_statement_;  // Empty without a primary key.
 };
 
-std::string RemovePartitionKeys(std::string_view segment) {
-  std::string lines;
-  for (ByteReader reader(segment); !reader.remaining().empty();) {
-    reader.ReadVarint();
-    lines += reader.ReadBytes(reader.remaining().find('\n') + 1);
+// The rows of one partition key stay in one part, in their order.
+std::vector<std::string> SplitIntoParts(std::vector<std::string> segments, size_t byte_count, bool has_partition_keys) {
+  std::vector<std::string> parts(std::clamp<size_t>(byte_count / kMinPartSize, 1, kMaxPartCount));
+  size_t position = 0;
+  for (std::string& entry : segments) {
+    const std::string segment = std::move(entry);
+    for (ByteReader reader(segment); !reader.remaining().empty();) {
+      const size_t index =
+          has_partition_keys ? reader.ReadVarint() % parts.size() : position * parts.size() / byte_count;
+      const std::string_view line = reader.ReadBytes(reader.remaining().find('\n') + 1);
+      LOCKSTEP_CHECK(!line.empty(), "{} staged bytes have no line feed", reader.remaining().size());
+      parts[index] += line;
+      position += line.size();
+    }
   }
-  return lines;
+  return parts;
 }
 
 // `writer` is a PublisherOptions or a CompletenessMarker.
@@ -95,21 +111,39 @@ class JdbcPublisher final : public SinkPublisher {
 
   void Publish(const OutputUnit& unit) override {
     if (unit.segment_loaders.empty()) return;
-    MarkerTable markers(*sink_, options_.stop_token);
-    CheckColumnPrecision(*sink_, markers.sink_table());
-    RecordCheckpoint(markers, unit.checkpoint_id);
-    if (!markers.BeginUnit(options_, unit)) return;
-    RowWriter writer(markers, sink_->key_columns);
-    for (const auto& load_segment : unit.segment_loaders) {
-      writer.WriteRows(unit.has_partition_keys ? RemovePartitionKeys(load_segment()) : load_segment());
+    RecordCheckpoint(unit.checkpoint_id);
+    int part_index = 0;
+    for (auto loader = unit.segment_loaders.begin(); loader != unit.segment_loaders.end();) {
+      std::vector<std::string> parts;
+      size_t byte_count = 0;
+      for (; loader != unit.segment_loaders.end() && byte_count < kRoundSize; ++loader) {
+        byte_count += parts.emplace_back((*loader)()).size();
+      }
+      // The upserts of a command outside a job have no partition keys.
+      const bool is_divisible = unit.has_partition_keys || sink_->key_columns.empty();
+      if (is_divisible) parts = SplitIntoParts(std::move(parts), byte_count, unit.has_partition_keys);
+      const std::launch policy = is_divisible && parts.size() > 1 ? std::launch::async : std::launch::deferred;
+      std::vector<std::future<void>> writes;
+      writes.reserve(parts.size());
+      for (const std::string& lines : parts) {
+        writes.push_back(std::async(policy, [&, index = part_index++] { PublishPart(unit, index, lines); }));
+      }
+      for (std::future<void>& write : writes) write.get();
     }
-    markers.connection().ExecuteStatement("COMMIT");
   }
 
  private:
+  void PublishPart(const OutputUnit& unit, int part_index, std::string_view lines) const {
+    MarkerTable markers(*sink_, options_.stop_token);
+    CheckColumnPrecision(*sink_, markers.sink_table());
+    if (!markers.BeginPart(options_, unit, part_index)) return;
+    RowWriter(markers, sink_->key_columns).WriteRows(lines);
+    markers.connection().ExecuteStatement("COMMIT");
+  }
+
   // Of two copies of a job that have diverged, only the first to record a checkpoint publishes rows.
-  void RecordCheckpoint(MarkerTable& markers, uint64_t checkpoint_id) const {
-    markers.UpdateRow(options_.job_id, [&](MarkerRow& row) {
+  void RecordCheckpoint(uint64_t checkpoint_id) const {
+    MarkerTable(*sink_, options_.stop_token).UpdateRow(options_.job_id, [&](MarkerRow& row) {
       if (options_.destination_id.value_or(row.destination_id) != row.destination_id) {
         throw JobError(
             "on the node of shard {}, {} is not the table that the leader claimed; give all nodes a 'url' of the same "

@@ -4,7 +4,7 @@
 
 namespace lockstep {
 
-// Publishes each OutputUnit in one transaction, with its entry in the unit table.
+// Publishes each part of an OutputUnit in one transaction, with its entry in the unit table.
 std::unique_ptr<SinkCommitter> CreateJdbcCommitter(std::shared_ptr<const JdbcSinkOptions> options);
 
 }  // namespace lockstep

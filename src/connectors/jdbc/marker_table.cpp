@@ -36,8 +36,8 @@ void MarkerTable::CreateRow(const std::string& job_id, uint64_t destination_id) 
                     marker_table_name_));
     connection_.ExecuteStatement(
         fmt::format("CREATE TABLE IF NOT EXISTS {} (destination_id numeric, checkpoint_id bigint, shard_index integer, "
-                    "writer_index integer, is_permanent boolean NOT NULL, "
-                    "PRIMARY KEY (destination_id, checkpoint_id, shard_index, writer_index))",
+                    "writer_index integer, part_index integer, is_permanent boolean NOT NULL, "
+                    "PRIMARY KEY (destination_id, checkpoint_id, shard_index, writer_index, part_index))",
                     unit_table_name_));
     connection_.ExecuteStatement("COMMIT");
   }
@@ -121,17 +121,19 @@ void MarkerTable::LockUnit(const std::vector<std::string>& unit_key, const std::
   connection_.ExecuteStatement("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", lock_name);
 }
 
-bool MarkerTable::BeginUnit(const PublisherOptions& publisher, const OutputUnit& unit) {
+bool MarkerTable::BeginPart(const PublisherOptions& publisher, const OutputUnit& unit, int part_index) {
   // A command outside a job publishes new rows under an old checkpoint id.
   const bool is_permanent = !publisher.destination_id;
   const uint64_t destination_id =
       is_permanent ? ReadOwnRow(publisher.job_id).destination_id : *publisher.destination_id;
   const std::vector<std::string> unit_key = {std::to_string(destination_id), std::to_string(unit.checkpoint_id),
-                                             std::to_string(publisher.shard_index), std::to_string(unit.writer_index)};
+                                             std::to_string(publisher.shard_index), std::to_string(unit.writer_index),
+                                             std::to_string(part_index)};
   connection_.ExecuteStatement("BEGIN");
   LockUnit(unit_key, publisher.confirm_ownership);
-  const std::string statement = fmt::format(
-      "INSERT INTO {} VALUES ($1, $2, $3, $4, {}) ON CONFLICT DO NOTHING RETURNING 1", unit_table_name_, is_permanent);
+  const std::string statement =
+      fmt::format("INSERT INTO {} VALUES ($1, $2, $3, $4, $5, {}) ON CONFLICT DO NOTHING RETURNING 1", unit_table_name_,
+                  is_permanent);
   // The MarkerRow is read after the insertion, so it covers any entry whose deletion has let that succeed.
   if (!connection_.ExecuteStatement(statement, unit_key).empty() &&
       (is_permanent || ReadOwnRow(publisher.job_id).published_checkpoint_id < unit.checkpoint_id)) {

@@ -26,9 +26,9 @@ struct MarkerRow {
 
 // The two tables that make a sink exactly once (docs/postgresql.md). The marker table has the sink's MarkerRow, which
 // changes by compare-and-swap in one statement, so that a paused process holds no lock on it. The unit table lists
-// published OutputUnits.
+// the published parts of OutputUnits.
 //
-// Invariant: the rows of a unit are visible if and only if the unit table lists it or the MarkerRow covers it.
+// Invariant: the rows of a part are visible if and only if the unit table lists it or the MarkerRow covers it.
 //
 // Calls block and throw as those of PostgresConnection do. `options` must outlive the object. Not thread-safe.
 class MarkerTable {
@@ -49,9 +49,9 @@ class MarkerTable {
   // Calls `update` with the result of ReadOwnRow, and stores the row if it returns true. Repeats that after a race.
   void UpdateRow(const std::string& job_id, const std::function<bool(MarkerRow& row)>& update);
 
-  // Begins the transaction for the rows of `unit`, and records the unit in it. Returns false, without a transaction, if
-  // the unit is published. It ends the session of a stale publisher that has begun the same unit.
-  bool BeginUnit(const PublisherOptions& publisher, const OutputUnit& unit);
+  // Begins the transaction for the rows of a part of `unit`, and records the part in it. Returns false, without a
+  // transaction, if the part is published. It ends the session of a stale publisher that has begun the same part.
+  bool BeginPart(const PublisherOptions& publisher, const OutputUnit& unit, int part_index);
 
  private:
   bool HasUnitTable();

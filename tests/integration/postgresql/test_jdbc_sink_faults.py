@@ -156,3 +156,27 @@ def test_stale_store_and_replaced_table_are_refused(tmp_path, database):
     assert database.dump_table("counts") == rows
     database.execute_sql("ALTER TABLE counts RENAME TO old_counts; CREATE TABLE counts (LIKE old_counts)")
     assert "was deleted or replaced" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+
+
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (started, id) NOT ENFORCED"])
+def test_large_checkpoint_is_completed_after_some_of_its_transactions_have_failed(tmp_path, database, key):
+    database.execute_sql(
+        f"CREATE TABLE totals (started timestamp, id int CONSTRAINT is_known CHECK (id <> 7 OR total < 3), note text, "
+        f"total bigint {key.removesuffix('NOT ENFORCED')})"
+    )
+    lines = (f"{index},2025-01-01 00:00:0{second}\n" for second in range(3) for index in range(10000))
+    (tmp_path / "events.csv").write_text("".join(lines))
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE events (id INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+        WITH ('connector' = 'filesystem', 'path' = 'events.csv', 'format' = 'csv');
+        CREATE TABLE totals (started TIMESTAMP(3), id INT, note STRING, total BIGINT {key})
+        WITH ({format_options(database.get_table_options("totals"))});
+        INSERT INTO totals SELECT window_start, id, REPEAT('x', 600), COUNT(*)
+        FROM CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '3' SECOND)
+        GROUP BY window_start, window_end, id;""")
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2, expected_status=FAILED_STATUS)
+    assert database.count_rows("totals") > 0
+    database.execute_sql("ALTER TABLE totals DROP CONSTRAINT is_known")
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 1, "--memory-limit", "256MiB")
+    counts = database.execute_sql("SELECT total, count(*), count(DISTINCT id) FROM totals GROUP BY 1 ORDER BY 1")
+    assert counts == [f"{total}|10000|10000" for total in ([3] if key else [1, 2, 3])]
