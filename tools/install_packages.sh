@@ -9,7 +9,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(
-  ca-certificates ccache clang-19 cmake g++ lld-19 ninja-build pkg-config python3 tzdata
+  ca-certificates ccache clang-19 cmake g++ lld-19 ninja-build pkg-config python3 python3-pip tzdata
   libabsl-dev libasio-dev libboost-context-dev libboost-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev
   libfast-float-dev libfmt-dev libgmock-dev libgtest-dev libicu-dev libisal-dev libjemalloc-dev liblz4-dev libpcre2-dev
   libpq-dev libpugixml-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
@@ -43,10 +43,13 @@ install_debian_packages() {
 }
 
 install_python_tools() {
-  cmp --silent tools/requirements.txt .venv/requirements.txt && return
-  python3 -m venv .venv
+  local stamp_path
+  stamp_path=.venv/installed-$(cksum <tools/requirements.txt | tr ' ' -)
+  [[ ! -e $stamp_path ]] || return 0
+  [[ -x .venv/bin/pip ]] || python3 -m venv .venv
   .venv/bin/pip install --quiet --disable-pip-version-check --requirement tools/requirements.txt
-  cp tools/requirements.txt .venv/requirements.txt
+  rm -f .venv/installed-*
+  touch "$stamp_path"
 }
 
 # Parallel make targets wait for each other.

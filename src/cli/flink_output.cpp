@@ -11,7 +11,9 @@
 #include "connectors/line_joiner.h"
 #include "connectors/payload_layout.h"
 #include "connectors/sink_reader.h"
+#include "formats/bulk_format.h"
 #include "plan/option_reader.h"
+#include "store/object_store.h"
 
 namespace lockstep {
 namespace {
@@ -22,8 +24,17 @@ std::vector<std::filesystem::path> ListSinkFiles(const std::filesystem::path& di
 }
 
 RowScanner CreateFileScanner(const TableDefinition& sink, std::vector<std::filesystem::path> paths) {
+  const PayloadLayout layout = DescribeSinkPayload(sink);
+  if (layout.bulk_format) {
+    return [layout, paths = std::move(paths)](const TextConsumer& consume) {
+      for (const std::filesystem::path& path : paths) {
+        const std::string content = OpenObjectStore(path.parent_path())->Read(path.filename()).value_or("");
+        layout.bulk_format->ReadFileRows(path.native(), content, consume);
+      }
+    };
+  }
   RowScanner scan_lines = CreateLineScanner(std::move(paths));
-  const std::shared_ptr<const Format> format = DescribeSinkPayload(sink).format;
+  const std::shared_ptr<const Format> format = layout.format;
   if (!format->GetFileHeader().empty()) return scan_lines;
   return [format, scan_lines](const TextConsumer& consume) { JoinRecordLines(*format, scan_lines, consume); };
 }

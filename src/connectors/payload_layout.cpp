@@ -4,6 +4,7 @@
 
 #include "connectors/jdbc/copy_format.h"
 #include "connectors/kafka/message_layout.h"
+#include "formats/bulk_format.h"
 
 namespace lockstep {
 namespace {
@@ -20,7 +21,12 @@ PayloadLayout DescribeSinkPayload(const TableDefinition& table) {
   OptionReader options(table);
   if (options.FindString("connector") == "jdbc")
     return CreateWholeRowLayout(table, CreateCopyFormat(table.physical_columns));
-  return ReadMessageLayout(options).value;
+  PayloadLayout layout = ReadMessageLayout(options).value;
+  if (const BulkFormat* format = layout.format->GetBulkFormat()) {
+    layout.bulk_format = {layout.format, format};
+    layout.format = format->CreateTextFormat();
+  }
+  return layout;
 }
 
 }  // namespace lockstep

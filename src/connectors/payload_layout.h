@@ -11,6 +11,8 @@ namespace lockstep {
 struct PayloadLayout {
   std::shared_ptr<const Format> format;  // nullptr for the key of a table without a key format.
   std::vector<int> column_indexes;       // For each field of the format's schema, its physical column.
+  std::shared_ptr<const BulkFormat>
+      bulk_format;  // If set, the files have this format, and `format` is its text format.
 };
 
 // Returns the layout of the payloads that the SinkReader of `table` returns. Performs no I/O.

@@ -3,10 +3,30 @@
 #include "formats/avro/avro_format.h"
 #include "formats/csv/csv_format.h"
 #include "formats/json/json_format.h"
+#include "formats/parquet/parquet_format.h"
 #include "formats/raw/raw_format.h"
 #include "formats/text/line_splitter.h"
 
 namespace lockstep {
+namespace {
+
+class ConcatenatingWriter final : public FileWriter {
+ public:
+  explicit ConcatenatingWriter(ByteConsumer consume) : consume_(std::move(consume)) {}
+
+  void AppendStagedBytes(std::string_view staged_bytes) override { consume_(staged_bytes); }
+  void FinishFile() override {}
+
+ private:
+  const ByteConsumer consume_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileWriter> Format::CreateFileWriter(ByteConsumer consume) const {
+  consume(GetFileHeader());
+  return std::make_unique<ConcatenatingWriter>(std::move(consume));
+}
 
 std::unique_ptr<RecordSplitter> Format::CreateSplitter() const { return std::make_unique<LineSplitter>(); }
 
@@ -19,10 +39,11 @@ std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::s
   if (name == "raw") return CreateRawFormat(option_prefix, schema, options);
   if (name == "avro") return CreateAvroFormat(option_prefix, schema, options);
   if (name == "avro-confluent") return CreateConfluentAvroFormat(option_prefix, schema, options);
-  throw PlanError(
-      options.table().location,
-      "table '{}' has the format '{}'; the supported formats are 'json', 'csv', 'raw', 'avro' and 'avro-confluent'",
-      options.table().name, name);
+  if (name == "parquet") return CreateParquetFormat(option_prefix, schema, options);
+  throw PlanError(options.table().location,
+                  "table '{}' has the format '{}'; the supported formats are 'json', 'csv', 'raw', 'avro', "
+                  "'avro-confluent' and 'parquet'",
+                  options.table().name, name);
 }
 
 }  // namespace lockstep

@@ -15,6 +15,8 @@
 
 namespace lockstep {
 
+class BulkFormat;
+
 // One line of a file or one Kafka message.
 struct Record {
   // At least this many bytes after `payload` can be read, whatever they hold.
@@ -61,6 +63,9 @@ class Decoder {
 
   // Announces the header of the file that the next records come from. Only an Avro container has one.
   virtual void SetFileHeader(const std::shared_ptr<const std::string>& /*header*/) {}
+
+  // For a BulkFormat: announces the rows that the next records stand for, which stay valid while those are decoded.
+  virtual void SetBulkRows(const Batch& /*rows*/, int64_t /*first_offset*/) {}
 };
 
 enum class DecodeMode {
@@ -132,6 +137,16 @@ class RecordSplitter {
   virtual void RemoveUnnumberedRecords(int64_t /*first_offset*/, std::vector<Record>& /*records*/) const {}
 };
 
+using ByteConsumer = std::function<void(std::string_view bytes)>;
+
+// Turns the results of a file encoder into one file. Not thread-safe.
+class FileWriter {
+ public:
+  virtual ~FileWriter() = default;
+  virtual void AppendStagedBytes(std::string_view staged_bytes) = 0;
+  virtual void FinishFile() = 0;
+};
+
 // A format with validated options, for one schema. Thread-safe.
 class Format {
  public:
@@ -156,6 +171,11 @@ class Format {
   // A file is this header followed by any results of a file encoder, which is called with the terminator "\n".
   virtual std::string GetFileHeader() const { return ""; }
   virtual std::unique_ptr<Encoder> CreateFileEncoder() const { return CreateEncoder(); }
+
+  // The writer passes the file's bytes to `consume`. Only that of a BulkFormat does more than concatenate.
+  virtual std::unique_ptr<FileWriter> CreateFileWriter(ByteConsumer consume) const;
+
+  virtual const BulkFormat* GetBulkFormat() const { return nullptr; }
 };
 
 // Flink reads files and messages by slightly different rules.

@@ -28,7 +28,7 @@ void ExpectKeysAreClassified(std::shared_ptr<const Connector> (*create_connector
 }
 
 TEST(OptionClassTest, EveryOptionOfEveryConnectorAndFormatIsClassified) {
-  for (const std::string format : {"json", "csv", "avro"}) {
+  for (const std::string format : {"json", "csv", "avro", "parquet"}) {
     const std::string options = fmt::format("'connector' = 'filesystem', 'path' = 'p', 'format' = '{}'", format);
     ExpectKeysAreClassified(CreateFileSource, options);
     ExpectKeysAreClassified(CreateFileSink, options);

@@ -1,4 +1,4 @@
-"""Runs a SQL job on unmodified Flink with its Kafka and JDBC connectors and its Avro formats, on loopback."""
+"""Runs a SQL job on unmodified Flink with Kafka, JDBC, Avro and Parquet, on loopback."""
 
 import subprocess
 from pathlib import Path
@@ -9,6 +9,11 @@ from server_process import LOOPBACK_HOST, run_installer
 KAFKA_CONNECTOR_ARTIFACT = "org.apache.flink:flink-sql-connector-kafka:4.0.1-2.0"
 ARTIFACTS = (KAFKA_CONNECTOR_ARTIFACT, "org.apache.flink:flink-sql-avro-confluent-registry:2.2.0")
 JDBC_CONNECTOR_VERSION = "4.1.0-2.2"
+PARQUET_ARTIFACTS = (
+    "org.apache.flink:flink-sql-parquet:2.2.0",
+    "org.apache.hadoop:hadoop-client-api:3.4.2",
+    "org.apache.hadoop:hadoop-client-runtime:3.4.2",
+)
 HOST_OPTIONS = (
     "rest.bind-address",
     "rest.address",
@@ -21,22 +26,27 @@ HOST_OPTIONS = (
 class FlinkJob:
     """A context manager that kills the job at the end."""
 
-    def __init__(self, sql_path: Path, savepoint: str | None = None, parallelism: int = 2) -> None:
+    def __init__(
+        self, sql_path: Path, savepoint: str | None = None, parallelism: int = 2, is_timed: bool = False
+    ) -> None:
         options = dict.fromkeys(HOST_OPTIONS, LOOPBACK_HOST) | {
             "parallelism.default": str(parallelism),
-            "execution.checkpointing.interval": "500ms",
+            "execution.checkpointing.interval": "10s" if is_timed else "500ms",
+            "pipeline.object-reuse": str(is_timed).lower(),
             "restart-strategy.type": "none",
         }
         if savepoint is not None:
             options["execution.state-recovery.path"] = savepoint
         directories = [run_installer("install_flink.sh") / "stock"]
-        directories += [run_installer("install_maven_artifact.sh", artifact) for artifact in ARTIFACTS]
+        artifacts = ARTIFACTS + (PARQUET_ARTIFACTS if "'parquet'" in sql_path.read_text() else ())
+        directories += [run_installer("install_maven_artifact.sh", artifact) for artifact in artifacts]
         if "'jdbc'" in sql_path.read_text():
             directories.append(run_installer("install_maven_dependencies.sh", "flink-jdbc", JDBC_CONNECTOR_VERSION))
         class_path = ":".join(f"{directory}/*" for directory in directories)
         command = [
             str(run_installer("install_jdk.sh") / "bin/java"),
-            *("-Xmx2g", "-XX:TieredStopAtLevel=1", "-Dlog4j2.level=OFF", f"-Djava.io.tmpdir={sql_path.parent}"),
+            *(("-Xmx8g", "-XX:+UseParallelGC") if is_timed else ("-Xmx2g", "-XX:TieredStopAtLevel=1")),
+            *("-Dlog4j2.level=OFF", f"-Djava.io.tmpdir={sql_path.parent}"),
             *("-cp", class_path, str(Path(__file__).with_name("FlinkJob.java")), str(sql_path)),
             *(f"{key}={value}" for key, value in options.items()),
         ]

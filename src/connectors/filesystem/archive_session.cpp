@@ -28,7 +28,7 @@ class ArchiveReader final : public PartitionReader {
     CopyTimestamps(decoded.rows, chunk.records, chunk.append_timestamps);
 
     // As in Kafka, a skipped record keeps its timestamp. Each is decoded alone, since a malformed one stops a decoder.
-    decoders_.skipped_record_decoder->SetFileHeader(chunk.file_header);
+    chunk.PrepareDecoder(*decoders_.skipped_record_decoder);
     for (const MalformedRecord& skipped : decoded.malformed_records) {
       if (skipped.kind != MalformedRecord::Kind::kSkipped) continue;
       const size_t index = skipped.offset - chunk.records.front().offset;

@@ -14,6 +14,11 @@ void DecompressorCache::SetMaxByteSize(size_t max_byte_size) {
   max_byte_size_ = max_byte_size;
 }
 
+size_t DecompressorCache::GetMaxByteSize() {
+  const MutexLock lock(mutex_);
+  return max_byte_size_;
+}
+
 void DecompressorCache::SetWindowLimit(WindowLimit window_limit) {
   const MutexLock lock(mutex_);
   window_limit_ = std::move(window_limit);

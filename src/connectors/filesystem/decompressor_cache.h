@@ -18,6 +18,7 @@ class DecompressorCache {
   static DecompressorCache& GetProcessCache();
 
   void SetMaxByteSize(size_t max_byte_size);
+  size_t GetMaxByteSize();
 
   // For new decompressors.
   void SetWindowLimit(WindowLimit window_limit);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -64,17 +65,25 @@ class PlainContent final : public FileContent {
 
 }  // namespace
 
+std::optional<InputFileStatus> ReadFileStatus(const std::string& path) {
+  struct stat status = {};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  return InputFileStatus{status.st_size, status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000,
+                         status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+}
+
+std::unique_ptr<FileContent> OpenPlainContent(const std::string& path) { return std::make_unique<PlainContent>(path); }
+
 std::unique_ptr<FileContent> OpenFileContent(const std::filesystem::path& path) {
   const std::string extension = path.extension();
   if (extension == ".gz" || extension == ".gzip" || extension == ".zst") {
-    return CreateCompressedContent(std::make_unique<PlainContent>(path),
-                                   extension == ".zst" ? Codec::kZstd : Codec::kGzip,
+    return CreateCompressedContent(OpenPlainContent(path), extension == ".zst" ? Codec::kZstd : Codec::kGzip,
                                    DecompressorCache::GetProcessCache());
   }
   if (extension == ".bz2" || extension == ".xz" || extension == ".deflate") {
     throw JobError("{} files are not supported; use gzip (.gz) or zstd (.zst)", extension);
   }
-  return std::make_unique<PlainContent>(path);
+  return OpenPlainContent(path);
 }
 
 }  // namespace lockstep

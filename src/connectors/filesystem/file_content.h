@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 
 namespace lockstep {
@@ -23,6 +24,18 @@ class FileContent {
   // Promises that no later Read starts before `position`.
   virtual void DiscardBefore(uint64_t /*position*/) {}
 };
+
+struct InputFileStatus {
+  int64_t size = 0;
+  int64_t modification_time_ms = 0;
+  int64_t change_time_ns = 0;  // Of the file's inode, which no writer can set back.
+};
+
+// Returns std::nullopt unless `path` is a regular file.
+std::optional<InputFileStatus> ReadFileStatus(const std::string& path);
+
+// Returns the bytes as they are stored. They may be read in any order. Performs no I/O.
+std::unique_ptr<FileContent> OpenPlainContent(const std::string& path);
 
 // Performs no I/O. Throws JobError for a codec that is not supported.
 std::unique_ptr<FileContent> OpenFileContent(const std::filesystem::path& path);

@@ -83,9 +83,18 @@ class FilePublisher final : public SinkPublisher {
     }
   }
 
+  std::string ConvertStagedBytes(std::span<const std::string_view> parts) const {
+    std::string content;
+    const auto writer = sink_->format->CreateFileWriter([&](std::string_view bytes) { content += bytes; });
+    for (const std::string_view part : parts) writer->AppendStagedBytes(part);
+    writer->FinishFile();
+    return content;
+  }
+
   // Creates the file `name` in each partition that has rows in `segments`.
   void CreateFiles(uint64_t checkpoint_id, const std::string& name, const std::vector<std::string>& segments) {
-    const std::string header = rolls_files_ ? "" : sink_->format->GetFileHeader();
+    const std::string header =
+        rolls_files_ || sink_->format->GetBulkFormat() != nullptr ? "" : sink_->format->GetFileHeader();
     std::map<std::string, std::vector<std::string_view>> contents;  // By partition directory.
     for (const std::string& segment : segments) {
       ForEachStagedPartition(segment, sink_->is_partitioned(), [&](std::string_view directory, std::string_view bytes) {
@@ -93,11 +102,16 @@ class FilePublisher final : public SinkPublisher {
         contents.try_emplace(sink_->partitioning.EscapeDirectory(directory), 1, header).first->second.push_back(bytes);
       });
     }
-    for (const auto& [directory, parts] : contents) {
+    for (auto& [directory, parts] : contents) {
       if (sink_->commit_policy) MarkPartitionOpen(store_, directory, checkpoint_id);
       if (rolls_files_) {
         CreatePendingFile(*sink_, checkpoint_id, directory + name, parts);
       } else {
+        std::string content;
+        if (sink_->format->GetBulkFormat() != nullptr) {
+          content = ConvertStagedBytes(parts);
+          parts = {content};
+        }
         std::string key = directory + name;
         if (IsRecovered(checkpoint_id)) key = ResolveSharedFileKey(store_, key, checkpoint_id, parts);
         CreateOrCompareFile(store_, sink_->description, key, parts, [&] { ConfirmMissingFile(checkpoint_id); });

@@ -40,21 +40,14 @@ class FileReader final : public PartitionReader {
         const int64_t unread_byte_count = std::max<int64_t>(file_->size - static_cast<int64_t>(cursor_.position), 0);
         return {ReadStatus::kData, std::move(chunk), unread_byte_count};
       }
-      if (cursor_.offset < start_offset_) ThrowChanged();
+      if (cursor_.offset < start_offset_) ThrowChangedFile();
       return {ReadStatus::kFinished, nullptr, 0, 0};
     } catch (const JobError& error) {
-      throw JobError("table '{}', partition {}, offset {} (file {}): {}", table_name_, partition_index_,
-                     std::max(cursor_.offset, start_offset_), file_->path, error.what());
+      throw MakeFileError(table_name_, partition_index_, std::max(cursor_.offset, start_offset_), *file_, error);
     }
   }
 
  private:
-  [[noreturn]] static void ThrowChanged() {
-    throw JobError(
-        "the file was changed, truncated or replaced before this offset, so rows would be skipped or "
-        "repeated; restore the file or start a new job");
-  }
-
   static size_t DoubleReadSize(size_t size) {
     if (size > kMaxRecordSize) {
       throw JobError("a record is larger than the limit of {} MiB; in JSON, a line that ends in CR only ends no record",
@@ -81,7 +74,7 @@ class FileReader final : public PartitionReader {
     for (size_t size = kFingerprintSize; !header_size && !is_content_end; size = DoubleReadSize(size)) {
       bytes.resize(size);
       bytes.resize(content_->Read(0, bytes));
-      if (!cursor_.head.Matches(bytes)) ThrowChanged();
+      if (!cursor_.head.Matches(bytes)) ThrowChangedFile();
       is_content_end = bytes.size() < size;
       header_size = splitter_->ReadHeader(bytes, is_content_end);
     }
@@ -102,10 +95,10 @@ class FileReader final : public PartitionReader {
     std::string bytes;
     for (uint64_t position = 0; position < cursor_.position; position += bytes.size()) {
       bytes.resize(std::min<uint64_t>(kVerificationReadSize, cursor_.position - position));
-      if (content->Read(position, bytes) < bytes.size()) ThrowChanged();
+      if (content->Read(position, bytes) < bytes.size()) ThrowChangedFile();
       prefix_.AddBytes(bytes);
     }
-    if (saved_prefix && saved_prefix->crc != prefix_.crc) ThrowChanged();
+    if (saved_prefix && saved_prefix->crc != prefix_.crc) ThrowChangedFile();
   }
 
   // `bytes` start with the cursor's tail and end at its new position.
@@ -126,7 +119,7 @@ class FileReader final : public PartitionReader {
       const size_t tail_size = cursor_.tail.size;
       const std::span<char> buffer(chunk->buffer.Allocate(tail_size + size), tail_size + size);
       const std::string_view bytes(buffer.data(), content_->Read(cursor_.position - tail_size, buffer));
-      if (!cursor_.tail.Matches(bytes)) ThrowChanged();
+      if (!cursor_.tail.Matches(bytes)) ThrowChangedFile();
       const bool is_content_end = bytes.size() < buffer.size();
       const bool is_file_end = is_content_end && !content_->IsTruncated();
       chunk->bytes = bytes.substr(tail_size);
@@ -163,9 +156,9 @@ class FileReader final : public PartitionReader {
 
   // What follows the last complete record of a truncated file is one record, which must be skipped.
   void AddTruncatedRecord(FileChunk& chunk) const {
-    if (cursor_.offset + 1 < start_offset_) ThrowChanged();
+    if (cursor_.offset + 1 < start_offset_) ThrowChangedFile();
     if (file_->skips->FindNextOffset(file_->partition_name, cursor_.offset) == cursor_.offset) {
-      if (cursor_.offset < start_offset_) ThrowChanged();
+      if (cursor_.offset < start_offset_) ThrowChangedFile();
       const SkipEntry entry{file_->partition_name, cursor_.offset, cursor_.offset,
                             ContentHasher().AddRecord(chunk.bytes, /*is_truncated=*/true).GetHash()};
       throw JobError("{}. Restore the file, or give up its rest, which counts as one record. {}",
@@ -190,7 +183,7 @@ class FileReader final : public PartitionReader {
     }
     const int64_t consumed_count = std::clamp<int64_t>(start_offset_ - cursor_.offset, 0, std::ssize(records));
     for (const Record& record : std::span(records).first(consumed_count)) {
-      if (!start_token_.MatchesRecord(record, consumed_record_hasher_.AddRecord(record))) ThrowChanged();
+      if (!start_token_.MatchesRecord(record, consumed_record_hasher_.AddRecord(record))) ThrowChangedFile();
     }
     records.erase(records.begin(), records.begin() + consumed_count);
     check_values.erase(check_values.begin(), check_values.begin() + consumed_count);
@@ -248,6 +241,23 @@ int64_t FileChunk::FindLine(int64_t offset) const {
   if (!storage.empty()) return 0;
   const char* payload = records[offset - records.front().offset].payload.data();
   return preceding_line_count + 1 + std::ranges::count(bytes.substr(0, payload - bytes.data()), '\n');
+}
+
+void ThrowChangedFile() {
+  throw JobError(
+      "the file was changed, truncated or replaced before this offset, so rows would be skipped or "
+      "repeated; restore the file or start a new job");
+}
+
+JobError MakeFileError(std::string_view table_name, int partition_index, int64_t offset, const InputFile& file,
+                       const JobError& error) {
+  return JobError("table '{}', partition {}, offset {} (file {}): {}", table_name, partition_index, offset, file.path,
+                  error.what());
+}
+
+void FileChunk::PrepareDecoder(Decoder& decoder) const {
+  decoder.SetFileHeader(file_header);
+  decoder.SetBulkRows(bulk_rows, first_bulk_offset);
 }
 
 // No file name has a NUL.

@@ -23,6 +23,9 @@ struct FileChunk : RecordChunk {
   // Returns the line on which the record at `offset` starts, from 1, or 0 if the format has no lines.
   int64_t FindLine(int64_t offset) const;
 
+  // Gives `decoder` what it needs besides the records.
+  void PrepareDecoder(Decoder& decoder) const;
+
   std::shared_ptr<const InputFile> file;
   std::shared_ptr<const std::string> file_header;
   ChunkBuffer buffer;
@@ -30,7 +33,15 @@ struct FileChunk : RecordChunk {
   int64_t preceding_line_count = 0;
   bool is_truncated = false;  // Its only record is the rest of a truncated file.
   std::string storage;        // Of the splitter.
+  Batch bulk_rows;  // For a BulkFormat: one row for each offset from `first_bulk_offset`. An unused column is nullptr.
+  int64_t first_bulk_offset = 0;
 };
+
+// Returns `error` with the record at which a reader has met it.
+JobError MakeFileError(std::string_view table_name, int partition_index, int64_t offset, const InputFile& file,
+                       const JobError& error);
+
+[[noreturn]] void ThrowChangedFile();
 
 // Ranges under the returned name skip all but blank lines. The reader lists those records in each chunk's own `skips`.
 std::string FormatNonblankSkipName(const std::string& partition_name);

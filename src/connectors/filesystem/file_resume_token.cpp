@@ -1,9 +1,9 @@
 #include "connectors/filesystem/file_resume_token.h"
 
 #include <isa-l/crc64.h>
-#include <sys/stat.h>
 
 #include "common/bytes.h"
+#include "connectors/filesystem/file_content.h"
 
 namespace lockstep {
 namespace {
@@ -31,8 +31,8 @@ void PrefixChecksum::AddBytes(std::string_view bytes) {
 }
 
 int64_t ReadChangeTime(const std::string& path) {
-  struct stat status = {};
-  return stat(path.c_str(), &status) == 0 ? status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec : -1;
+  const std::optional<InputFileStatus> status = ReadFileStatus(path);
+  return status ? status->change_time_ns : -1;
 }
 
 FileResumeToken FileResumeToken::Parse(std::string_view bytes) {

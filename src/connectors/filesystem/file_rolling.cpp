@@ -178,6 +178,10 @@ class FileRoller {
     CheckSpool(spool != nullptr);
     std::string input_key;
     size_t size = 0;
+    const std::unique_ptr<FileWriter> writer = options_.format->CreateFileWriter([&](std::string_view bytes) {
+      CheckSpool(std::fwrite(bytes.data(), 1, bytes.size(), spool.get()) == bytes.size());
+      size += bytes.size();
+    });
     for (const std::string& escaped_key : state_.files[file_index]) {
       LOCKSTEP_CHECK(absl::CUnescape(escaped_key, &input_key), "roll {} has the input {}", sequence_, escaped_key);
       const std::optional<std::string> content = store_.Read(input_key);
@@ -193,17 +197,16 @@ class FileRoller {
             options_.description, input_key, content->size());
       }
       CheckFileBlocks(options_, *content, "the file " + input_key);
-      CheckSpool(std::fwrite(content->data(), 1, content->size(), spool.get()) == content->size());
-      size += content->size();
+      writer->AppendStagedBytes(*content);
     }
+    writer->FinishFile();
     CheckSpool(std::fflush(spool.get()) == 0);
     void* const mapping = mmap(nullptr, size, PROT_READ, MAP_SHARED, fileno(spool.get()), 0);
     CheckSpool(mapping != MAP_FAILED);
     const absl::Cleanup unmap = [&] { munmap(mapping, size); };
     const std::jthread evictor =
         size > kMaxResidentSpoolBytes ? std::jthread(EvictMappedPages, mapping, size) : std::jthread();
-    const std::string header = options_.format->GetFileHeader();
-    const std::string_view parts[] = {header, {static_cast<const char*>(mapping), size}};
+    const std::string_view parts[] = {{static_cast<const char*>(mapping), size}};
     const std::string key =
         fmt::format("{}{}0-{}{}.{}", GetKeyDirectory(input_key).substr(kPendingFilePrefix.size()),
                     GetPartFilePrefix(output_.job_id, state_.checkpoint_id), file_index,

@@ -66,9 +66,9 @@ void CheckFileBlocks(const FileSinkOptions& sink, std::string_view bytes, std::s
   const std::string header = sink.format->GetFileHeader();
   if (header.empty() || bytes.empty() || bytes.ends_with(header.substr(header.size() - kAvroSyncSize))) return;
   throw JobError(
-      "{} cannot take {}, which was written with other columns or another 'avro.codec'; resume the job with the "
+      "{} cannot take {}, which was written with other columns or another {}; resume the job with the "
       "earlier ones, stop it cleanly, and then change them",
-      sink.description, origin);
+      sink.description, origin, sink.format->GetBulkFormat() != nullptr ? "option of its format" : "'avro.codec'");
 }
 
 }  // namespace lockstep

@@ -34,7 +34,8 @@ struct FileSinkOptions {
 FileSinkOptions ReadFileSinkOptions(OptionReader& options, std::shared_ptr<ObjectStore> store);
 
 // Throws JobError unless `bytes`, which are staged rows or their end, can follow the sink's file header. Avro blocks
-// end with the header's sync marker, which depends on the schema and the codec. `origin` names the bytes.
+// end with the header's sync marker, which depends on the schema and the codec; a BulkFormat's do likewise. `origin`
+// names the bytes.
 void CheckFileBlocks(const FileSinkOptions& sink, std::string_view bytes, std::string_view origin);
 
 }  // namespace lockstep

@@ -11,6 +11,7 @@
 #include "connectors/line_joiner.h"
 #include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
+#include "formats/bulk_format.h"
 #include "store/sharded_store.h"
 
 namespace lockstep {
@@ -79,17 +80,14 @@ class FileSinkReader final : public SinkReader {
   void ReadUnfinalized(const std::string& job_id, const PayloadConsumer& consume) const override {
     for (const ObjectInfo& file : ListUnrolledFiles(*store_, job_id)) {
       const std::optional<std::string> content = store_->Read(file.key);
-      if (content)
-        ReadPartition(GetKeyDirectory(file.key).substr(kPendingFilePrefix.size()), options_->format->GetFileHeader(),
-                      *content, consume);
+      if (content) ReadStagedPartition(GetKeyDirectory(file.key).substr(kPendingFilePrefix.size()), *content, consume);
     }
   }
 
   void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
     ForEachStagedPartition(staged_bytes, options_->is_partitioned(),
                            [&](std::string_view directory, std::string_view bytes) {
-                             ReadPartition(options_->partitioning.EscapeDirectory(directory),
-                                           options_->format->GetFileHeader(), bytes, consume);
+                             ReadStagedPartition(options_->partitioning.EscapeDirectory(directory), bytes, consume);
                            });
   }
 
@@ -102,12 +100,18 @@ class FileSinkReader final : public SinkReader {
     for (const auto& [key, file_count] : file_counts) {
       if (IsHidden(key)) continue;
       if (job_id && (HasFormatOfNestedSink(*job_id, key) || (tag && IsFileOfNestedSink(*tag, *job_id, key)))) continue;
-      for (const std::string& content : ReadFiles(key, file_count)) {
-        const std::string_view header = ReadFileHeader(key, content);
-        ReadPartition(options_->is_partitioned() ? GetKeyDirectory(key) : "", header,
-                      std::string_view(content).substr(header.size()), consume);
-      }
+      for (const std::string& content : ReadFiles(key, file_count)) ReadVisibleFile(key, content, consume);
     }
+  }
+
+  void ReadVisibleFile(const std::string& key, std::string_view content, const PayloadConsumer& consume) const {
+    const PayloadConsumer consume_row =
+        PrependDirectory(options_->is_partitioned() ? GetKeyDirectory(key) : "", consume);
+    if (const BulkFormat* format = options_->format->GetBulkFormat()) {
+      return format->ReadFileRows(fmt::format("{} in {}", key, description_), content, consume_row);
+    }
+    const std::string_view header = ReadFileHeader(key, content);
+    SplitRecords(header, content.substr(header.size()), consume_row);
   }
 
   // Returns the contents of the `file_count` listed files with `key`. Nested sinks choose their servers independently.
@@ -135,10 +139,16 @@ class FileSinkReader final : public SinkReader {
   }
 
   // A payload starts with its directory, so that equal lines in different partitions are different rows.
-  void ReadPartition(std::string_view directory, std::string_view header, std::string_view bytes,
-                     const PayloadConsumer& consume) const {
-    if (directory.empty()) return SplitRecords(header, bytes, consume);
-    SplitRecords(header, bytes, [&](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); });
+  static PayloadConsumer PrependDirectory(const std::string& directory, const PayloadConsumer& consume) {
+    if (directory.empty()) return std::cref(consume);
+    return [directory, &consume](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); };
+  }
+
+  void ReadStagedPartition(const std::string& directory, std::string_view bytes, const PayloadConsumer& consume) const {
+    if (const BulkFormat* format = options_->format->GetBulkFormat()) {
+      return format->ReadStagedRows(bytes, PrependDirectory(directory, consume));
+    }
+    SplitRecords(options_->format->GetFileHeader(), bytes, PrependDirectory(directory, consume));
   }
 
   void SplitRecords(std::string_view header, std::string_view staged_bytes, const PayloadConsumer& consume) const {

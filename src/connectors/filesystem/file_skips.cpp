@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "connectors/filesystem/bulk_file_reader.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -46,6 +47,9 @@ std::unique_ptr<PartitionReader> OpenFileScan(const std::string& table_name, int
   const auto all_offsets = std::make_shared<RecordSkips>();
   all_offsets->AddRange(file.partition_name, 0, kMaxOffset);
   file.skips = all_offsets;
+  if (const BulkFormat* bulk_format = format.GetBulkFormat()) {
+    return CreateBulkFileReader(table_name, partition_index, std::move(file), *bulk_format, {}, position);
+  }
   std::unique_ptr<RecordSplitter> splitter = format.CreateSplitter();
   splitter->SetRecordNumbering(numbering);
   return CreateFileReader(table_name, partition_index, std::move(file), std::move(splitter), position);

@@ -1,7 +1,6 @@
 #include "connectors/filesystem/file_source.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <mutex>
@@ -9,7 +8,9 @@
 #include <sstream>
 
 #include "connectors/filesystem/archive_session.h"
+#include "connectors/filesystem/bulk_file_reader.h"
 #include "connectors/filesystem/content_hasher.h"
+#include "connectors/filesystem/file_content.h"
 #include "connectors/filesystem/file_reader.h"
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/file_skips.h"
@@ -108,7 +109,7 @@ class FileChunkDecoder final : public FormatChunkDecoder {
         format_(std::move(format)) {}
 
   DecodedRows Decode(const RecordChunk& chunk) override {
-    decoder().SetFileHeader(static_cast<const FileChunk&>(chunk).file_header);
+    static_cast<const FileChunk&>(chunk).PrepareDecoder(decoder());
     file_ = static_cast<const FileChunk&>(chunk).file.get();
     return FormatChunkDecoder::Decode(chunk);
   }
@@ -303,7 +304,12 @@ class FileSource final : public Source {
           root_(source.root_),
           format_(source.format_),
           skip_entries_(source.skip_entries_),
-          skips_(source.skips_) {}
+          skips_(source.skips_),
+          read_columns_(source.used_columns_) {
+      for (const FieldPath& field : source.archive_fields_) {
+        if (std::ranges::count(read_columns_, field.front()) == 0) read_columns_.push_back(field.front());
+      }
+    }
 
     std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                    const ReadPosition& position, Task /*on_readable*/) override {
@@ -346,6 +352,9 @@ class FileSource final : public Source {
                                                   std::shared_ptr<const RecordSkips> skips) const {
       auto [file, numbering] = ParseFilePartition(root_, partition);
       file.skips = std::move(skips);
+      if (const BulkFormat* format = format_->GetBulkFormat()) {
+        return CreateBulkFileReader(table_name_, partition_index, std::move(file), *format, read_columns_, position);
+      }
       std::unique_ptr<RecordSplitter> splitter = format_->CreateSplitter();
       splitter->SetRecordNumbering(numbering);
       return CreateFileReader(table_name_, partition_index, std::move(file), std::move(splitter), position);
@@ -356,6 +365,7 @@ class FileSource final : public Source {
     std::shared_ptr<const Format> format_;
     std::shared_ptr<const std::vector<SkipEntry>> skip_entries_;
     std::shared_ptr<const RecordSkips> skips_;
+    std::vector<int> read_columns_;
     std::mutex mutex_;
     std::map<int, int64_t>
         verified_offsets_;  // By partition index: the hashes match from there on. Guarded by `mutex_`.
@@ -417,12 +427,12 @@ class FileSource final : public Source {
   }
 
   PartitionInfo DescribeFile(const std::string& name) const {
-    struct stat status = {};
-    if (stat(GetPath(name).c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    const std::optional<InputFileStatus> status = ReadFileStatus(GetPath(name));
+    if (!status) {
       throw JobError("{} of table '{}' is not a regular file", GetPath(name).string(), table_->name);
     }
-    const int64_t modification_time_ms = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
-    return {name, fmt::format("{} {}", status.st_size, modification_time_ms), static_cast<double>(status.st_size + 1)};
+    return {name, fmt::format("{} {}", status->size, status->modification_time_ms),
+            static_cast<double>(status->size + 1)};
   }
 
   const TablePtr table_;

@@ -7,7 +7,8 @@ import subprocess
 import pytest
 from api_requests import TOKEN, send_request
 from background_process import BackgroundProcess
-from lockstep_command import BINARY, PROJECT_ROOT
+from lockstep_command import BINARY, CONNECTOR_CASES_DIRECTORY, PROJECT_ROOT, prepare_job
+from postgres_jobs import prepare_database_case
 from server_process import find_free_port
 from tool_requirements import install_conda_program, require_program
 
@@ -51,12 +52,17 @@ def test_installed_program_runs_the_installed_example(prefix, tmp_path):
     check_quickstart(prefix, tmp_path / "quickstart")
 
 
-def test_package_runs_and_depends_on_the_owner_of_every_library(tmp_path):
+def test_package_runs_and_depends_on_the_owner_of_every_library(tmp_path, database):
     require_program("dpkg-shlibdeps")
     run_program("cpack", "-B", tmp_path, directory=BINARY.parent)
     (package_path,) = tmp_path.glob("lockstep_*.deb")
     run_program("dpkg-deb", "--extract", package_path, tmp_path / "root")
     check_quickstart(tmp_path / "root/usr", tmp_path / "quickstart")
+    prepare_job(CONNECTOR_CASES_DIRECTORY / "parquet_sink", tmp_path / "parquet")
+    prepare_database_case("jdbc_sink", tmp_path / "jdbc", database)
+    for name in ("parquet", "jdbc"):
+        for command in ("run", "verify"):
+            run_program(tmp_path / "root/usr/bin/lockstep", command, "job.sql", directory=tmp_path / name)
 
     dependency_field = run_program("dpkg-deb", "--field", package_path, "Depends")
     dependencies = {entry.split()[0] for entry in re.split("[,|]", dependency_field)}

@@ -3,14 +3,12 @@
 import shutil
 
 from kafka_jobs import format_options
-from lockstep_command import PROJECT_ROOT
-
-CASES_DIRECTORY = PROJECT_ROOT / "tests/connector_cases"
+from lockstep_command import CONNECTOR_CASES_DIRECTORY
 
 
 def prepare_database_case(name, directory, database):
     """Copies the case into `directory` and creates its tables."""
-    shutil.copytree(CASES_DIRECTORY / name, directory, dirs_exist_ok=True)
+    shutil.copytree(CONNECTOR_CASES_DIRECTORY / name, directory, dirs_exist_ok=True)
     database.execute_sql((directory / "schema.sql").read_text())
     job_path = directory / "job.sql"
     job_path.write_text(job_path.read_text().replace("${env:DATABASE_URL}", database.get_url()))

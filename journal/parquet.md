@@ -1,0 +1,39 @@
+# Parquet
+
+**Problem.** Sinks concatenate staged bytes into files, and sources split bytes into records. A format with a footer allows neither. Debian 12 has no Arrow package.
+
+## The library
+
+| Option | Outcome |
+|---|---|
+| conda-forge's `libparquet` | Loads 124 libraries, with its own libstdc++. |
+| Link the libraries of the PyArrow wheel | They export their own OpenSSL and simdjson, which capture the program's bindings. |
+| Those libraries behind a plugin with `RTLD_DEEPBIND` | Chosen. Jobs without Parquet load nothing. AddressSanitizer refuses that flag, so no sanitizer covers the plugin. |
+
+With `RTLD_DEEPBIND`, Arrow would use jemalloc's `operator new` while libstdc++ uses the program's pooled one, so the plugin forwards those operators. It fills `Column`s
+directly, through the few symbols of `program_symbols.list`; Arrow's C data interface would have needed a second description of every type.
+
+## Sinks
+
+Rows are staged in the packed form, in blocks that end with a hash of the columns and options, as Avro's end with a sync marker. The existing checks of edits then apply
+unchanged. A file's bytes depend on Arrow's version, so an upgrade of Arrow with half-published output fails the comparison with the existing file.
+
+## Memory and CPU time
+
+Vireo, 5 million bids in 256 files that PyArrow wrote with its defaults, 4 threads, single runs on a loaded machine:
+
+| Input | CPU-s | Peak RSS |
+|---|---|---|
+| JSON | 3.3 to 3.8 | 271 MB with a limit of 512 MiB |
+| Parquet, every file open | 8.0 to 8.6 | 1,550 MB |
+| Parquet, readers beyond their share decoded into the spill file, limit of 512 MiB | 8.1 | 335 MB |
+
+So Parquet costs about twice as much as JSON, and the goal was less. With every file open, the profile has 23% in the kernel, 36% in Arrow (Snappy 10%, expanding
+string dictionaries 5%) and 17% in libc and jemalloc. Next: read flat columns through `parquet::ColumnReader` straight into `Column`s, with strings that point into one copy of each
+dictionary, and reuse page buffers between files.
+
+## Wrong guesses
+
+- That Flink reads whatever Arrow writes by default. It fails on booleans in data pages of version 2, and on a DECIMAL with a dictionary. It cannot read a nested INT64 timestamp, even its own.
+- That Flink's default timestamps are right in a JVM with UTC. It writes `1969-12-31 23:59:59.999` as a second later, and 1 March 1500 as 11 March.
+- That buffered streams bound the memory. They bound it for each file, at about 5 MB here.

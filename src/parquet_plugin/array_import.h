@@ -1,0 +1,16 @@
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include "types/column.h"
+
+namespace lockstep {
+
+// Whether ImportScalars converts arrays of `array_type` to `type`.
+bool CanImportScalars(const arrow::DataType& array_type, const DataType& type);
+
+// Fills the rows of `column` that are not NULL from `array`, which has the same size. `name` is for the JobError about
+// a value outside the column's type.
+void ImportScalars(const arrow::Array& array, const std::string& name, Column& column);
+
+}  // namespace lockstep

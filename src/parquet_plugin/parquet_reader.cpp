@@ -1,0 +1,276 @@
+#include <arrow/array.h>
+#include <arrow/buffer.h>
+#include <arrow/io/interfaces.h>
+#include <arrow/record_batch.h>
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/reader.h>
+#include <parquet/arrow/schema.h>
+#include <parquet/column_reader.h>
+
+#include <map>
+#include <numeric>
+
+#include "parquet_plugin/array_import.h"
+#include "parquet_plugin/plugin.h"
+#include "types/calendar.h"
+#include "types/nested_column.h"
+
+namespace lockstep {
+namespace {
+
+using parquet::arrow::SchemaField;
+
+constexpr int64_t kReadBufferSize = 64 << 10;
+constexpr int64_t kMaxBatchRowCount = 2048;
+
+class InputFile final : public arrow::io::RandomAccessFile {
+ public:
+  InputFile(RandomAccessInput input, ErrorTranslator& errors) : input_(std::move(input)), errors_(errors) {}
+
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  bool closed() const override { return false; }
+  arrow::Result<int64_t> GetSize() override { return input_.size; }
+  arrow::Result<int64_t> Tell() const override { return position_; }
+
+  arrow::Status Seek(int64_t position) override {
+    position_ = std::min<uint64_t>(position, input_.size);
+    return arrow::Status::OK();
+  }
+
+  arrow::Result<int64_t> Read(int64_t max_size, void* output) override {
+    const size_t size = std::min<uint64_t>(max_size, input_.size - position_);
+    ARROW_RETURN_NOT_OK(errors_.RunCallback([&] { input_.read_bytes(position_, {static_cast<char*>(output), size}); }));
+    position_ += size;
+    return size;
+  }
+
+  arrow::Result<std::shared_ptr<arrow::Buffer>> Read(int64_t max_size) override {
+    std::string bytes(std::min<uint64_t>(max_size, input_.size - position_), '\0');
+    ARROW_RETURN_NOT_OK(Read(max_size, bytes.data()));
+    return arrow::Buffer::FromString(std::move(bytes));
+  }
+
+ private:
+  const RandomAccessInput input_;
+  ErrorTranslator& errors_;
+  uint64_t position_ = 0;
+};
+
+// A declared column, or a field below one, and where the file has it.
+struct BoundField {
+  std::string name;  // Qualified.
+  DataType type;
+  const SchemaField* stored = nullptr;  // nullptr if every value is NULL.
+  std::vector<BoundField> children;
+};
+
+const SchemaField* FindStoredField(const std::vector<SchemaField>& fields, const std::string& name) {
+  const auto entry = std::ranges::find(fields, name, [](const SchemaField& stored) { return stored.field->name(); });
+  return entry != fields.end() ? &*entry : nullptr;
+}
+
+class ParquetReader final : public BulkReader {
+ public:
+  ParquetReader(RandomAccessInput input, const Schema& columns) {
+    errors_.CallLibrary("read", [&] { OpenFile(std::move(input)); });
+    for (const Field& column : columns) {
+      fields_.push_back(
+          BindField(column.name, column.type, FindStoredField(file_->manifest().schema_fields, column.name)));
+    }
+    std::ranges::sort(leaf_indexes_);
+  }
+
+  int64_t GetRowCount() const override { return metadata_->num_rows(); }
+  std::string SerializeFooter() const override { return metadata_->SerializeToString(); }
+  bool IsAtRowGroupEnd() const override { return unread_row_count_ <= 0; }
+  size_t GetByteSize() const override { return memory_pool_.bytes_allocated(); }
+  void SkipRows(int64_t row_count) override { skipped_row_count_ = row_count; }
+
+  Batch ReadRows(size_t max_bytes) override {
+    return errors_.CallLibrary("read", [&] {
+      while (unread_row_count_ > 0 || OpenNextRowGroup(max_bytes)) {
+        const std::shared_ptr<arrow::RecordBatch> batch = GetResultValue(batches_->Next());
+        if (!batch) throw parquet::ParquetException("a row group lacks ", unread_row_count_, " of its rows");
+        CheckStatus(batch->Validate());
+        unread_row_count_ -= batch->num_rows();
+        const int64_t skipped_count = std::min(skipped_row_count_, batch->num_rows());
+        skipped_row_count_ -= skipped_count;
+        // The import advances the readers of INT96 values.
+        if (skipped_count > 0 && !int96_readers_.empty()) ImportBatch(*batch->Slice(0, skipped_count));
+        if (skipped_count < batch->num_rows()) return ImportBatch(*batch->Slice(skipped_count));
+      }
+      return Batch();
+    });
+  }
+
+ private:
+  void OpenFile(RandomAccessInput input) {
+    parquet::ReaderProperties properties(&memory_pool_);
+    properties.enable_buffered_stream();  // Otherwise a whole row group is held in memory.
+    properties.set_buffer_size(kReadBufferSize);
+    properties.set_page_checksum_verification(true);
+    auto file = parquet::ParquetFileReader::Open(std::make_shared<InputFile>(std::move(input), errors_), properties);
+    metadata_ = file->metadata();
+    // With the schema that PyArrow stores, Arrow would return dictionaries, views and other forms of the same values.
+    if (const auto& entries = metadata_->key_value_metadata(); entries && entries->Contains("ARROW:schema")) {
+      CheckStatus(std::const_pointer_cast<arrow::KeyValueMetadata>(entries)->Delete("ARROW:schema"));
+    }
+    parquet::ArrowReaderProperties arrow_properties(/*use_threads=*/false);
+    arrow_properties.set_pre_buffer(false);
+    arrow_properties.set_arrow_extensions_enabled(false);
+    file_ = GetResultValue(parquet::arrow::FileReader::Make(&memory_pool_, std::move(file), arrow_properties));
+  }
+
+  BoundField BindField(const std::string& name, const DataType& type, const SchemaField* stored) {
+    BoundField field{name, type, stored};
+    if (stored == nullptr) return field;
+    const arrow::DataType& stored_type = *stored->field->type();
+    const size_t leaf_count = leaf_indexes_.size();
+    if (type.kind == TypeKind::kRow && stored_type.id() == arrow::Type::STRUCT) {
+      for (const Field& child : type.fields) {
+        field.children.push_back(
+            BindField(name + '.' + child.name, child.type, FindStoredField(stored->children, child.name)));
+      }
+    } else if ((type.kind == TypeKind::kArray && stored_type.id() == arrow::Type::LIST) ||
+               (type.kind == TypeKind::kMap && stored_type.id() == arrow::Type::MAP)) {
+      const auto& stored_children = type.kind == TypeKind::kMap ? stored->children.at(0).children : stored->children;
+      for (size_t index = 0; index < type.fields.size(); ++index) {
+        field.children.push_back(BindField(name + "[]", type.fields[index].type, &stored_children.at(index)));
+      }
+    } else if (stored_type.id() == arrow::Type::NA) {
+      field.stored = nullptr;
+    } else if (!CanImportScalars(stored_type, type)) {
+      throw JobError("column '{}' has the type {} in the file, which its declared type {} cannot hold", name,
+                     stored_type.ToString(), type.ToString());
+    }
+    // A ROW without a declared field still needs a column that tells whether it is NULL.
+    if (leaf_indexes_.size() == leaf_count) SelectLeaves(*stored);
+    return field;
+  }
+
+  void SelectLeaves(const SchemaField& stored) {
+    if (stored.is_leaf()) leaf_indexes_.push_back(stored.column_index);
+    for (const SchemaField& child : stored.children) SelectLeaves(child);
+  }
+
+  // Returns false after the last one.
+  bool OpenNextRowGroup(size_t batch_byte_count) {
+    batches_.reset();
+    int96_readers_.clear();
+    while (++row_group_index_ < metadata_->num_row_groups()) {
+      const std::unique_ptr<parquet::RowGroupMetaData> group = metadata_->RowGroup(row_group_index_);
+      if (group->num_rows() <= skipped_row_count_) {
+        skipped_row_count_ -= group->num_rows();
+        continue;
+      }
+      int64_t byte_count = 0;
+      for (const int index : leaf_indexes_) {
+        byte_count += group->ColumnChunk(index)->total_uncompressed_size();
+        if (metadata_->schema()->Column(index)->physical_type() != parquet::Type::INT96) continue;
+        int96_readers_[index] = std::static_pointer_cast<parquet::Int96Reader>(
+            file_->parquet_reader()->RowGroup(row_group_index_)->Column(index));
+      }
+      unread_row_count_ = group->num_rows();
+      const size_t row_size = std::max<int64_t>(byte_count / unread_row_count_, 1);
+      file_->set_batch_size(std::clamp<size_t>(batch_byte_count / row_size, 1, kMaxBatchRowCount));
+      batches_ = GetResultValue(file_->GetRecordBatchReader({row_group_index_}, leaf_indexes_));
+      return true;
+    }
+    return false;
+  }
+
+  Batch ImportBatch(const arrow::RecordBatch& batch) {
+    Batch rows{.row_count = static_cast<size_t>(batch.num_rows())};
+    for (const BoundField& field : fields_) {
+      rows.columns.push_back(ImportField(field, batch.GetColumnByName(field.name).get(), rows.row_count, nullptr));
+    }
+    return rows;
+  }
+
+  ColumnPtr ImportField(const BoundField& field, const arrow::Array* array, size_t row_count,
+                        const uint8_t* parent_nulls) {
+    if (field.stored != nullptr && array == nullptr)
+      throw JobError("the file has several columns named '{}'", field.name);
+    auto column = std::make_shared<Column>(field.type, row_count);
+    if (field.stored == nullptr || parent_nulls != nullptr || array->null_count() != 0) {
+      for (int64_t row = 0; std::cmp_less(row, row_count); ++row) {
+        if (field.stored == nullptr || (parent_nulls != nullptr && parent_nulls[row] != 0) || array->IsNull(row))
+          column->SetNull(row);
+      }
+    }
+    if (field.stored == nullptr || row_count == 0) return column;
+    if (field.type.IsNested()) return ImportContainers(field, *array, column->nulls());
+    if (const auto reader = int96_readers_.find(field.stored->column_index); reader != int96_readers_.end()) {
+      ReadInt96Values(*reader->second, *column);
+    } else {
+      ImportScalars(*array, field.name, *column);
+    }
+    return column;
+  }
+
+  ColumnPtr ImportContainers(const BoundField& field, const arrow::Array& array, const uint8_t* nulls) {
+    std::vector<uint32_t> offsets(array.length() + 1);
+    std::vector<ColumnPtr> columns;
+    if (field.type.kind == TypeKind::kRow) {
+      std::iota(offsets.begin(), offsets.end(), 0);
+      for (size_t index = 0; index < field.children.size(); ++index) {
+        const auto child = static_cast<const arrow::StructArray&>(array).GetFieldByName(field.type.fields[index].name);
+        columns.push_back(ImportField(field.children[index], child.get(), array.length(), nulls));
+      }
+    } else {
+      const auto& lists = static_cast<const arrow::ListArray&>(array);
+      for (int64_t row = 0; row <= lists.length(); ++row)
+        offsets[row] = lists.value_offset(row) - lists.value_offset(0);
+      const std::shared_ptr<arrow::Array> entries = lists.values()->Slice(lists.value_offset(0), offsets.back());
+      for (int index = 0; index < std::ssize(field.children); ++index) {
+        const auto child =
+            field.type.kind == TypeKind::kMap ? static_cast<arrow::StructArray&>(*entries).field(index) : entries;
+        columns.push_back(ImportField(field.children[index], child.get(), offsets.back(), nullptr));
+      }
+    }
+    return PackColumns(field.type, columns, offsets, nulls);
+  }
+
+  // Arrow's own conversion overflows after the year 2262 or, with a coarser unit, misreads Flink's times before 1970.
+  static void ReadInt96Values(parquet::Int96Reader& reader, Column& column) {
+    const size_t null_count =
+        column.nulls() != nullptr ? std::ranges::count(std::span(column.nulls(), column.size()), 1) : 0;
+    std::vector<parquet::Int96> values(column.size() - null_count);
+    std::vector<int16_t> definition_levels(values.size());
+    std::vector<int16_t> repetition_levels(values.size());
+    for (int64_t index = 0, value_count = 0; index < std::ssize(values); index += value_count) {
+      if (reader.ReadBatch(std::ssize(values) - index, definition_levels.data(), repetition_levels.data(),
+                           &values[index], &value_count) == 0) {
+        throw parquet::ParquetException("an INT96 column ends before its row group");
+      }
+    }
+    for (size_t row = 0, index = 0; row < column.size(); ++row) {
+      if (column.IsNull(row)) continue;
+      const parquet::Int96& value = values[index++];
+      const auto nanos_of_day = LoadUnaligned<int64_t>(&value);
+      const int64_t epoch_days = static_cast<int32_t>(value.value[2]) - parquet::kJulianToUnixEpochDays;
+      column.mutable_data<Timestamp>()[row] = {epoch_days * kMillisPerDay + FloorDivide(nanos_of_day, kNanosPerMilli),
+                                               FloorModulo(nanos_of_day, kNanosPerMilli)};
+    }
+  }
+
+  arrow::ProxyMemoryPool memory_pool_{arrow::system_memory_pool()};
+  ErrorTranslator errors_;
+  std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::unique_ptr<parquet::arrow::FileReader> file_;
+  std::vector<BoundField> fields_;
+  std::vector<int> leaf_indexes_;  // Of the file's columns that are read.
+  int64_t skipped_row_count_ = 0;  // That have yet to be passed.
+  int row_group_index_ = -1;
+  int64_t unread_row_count_ = 0;  // This and the readers below belong to that row group.
+  std::unique_ptr<arrow::RecordBatchReader> batches_;
+  std::map<int, std::shared_ptr<parquet::Int96Reader>> int96_readers_;  // By leaf index.
+};
+
+}  // namespace
+
+std::unique_ptr<BulkReader> OpenParquetReader(RandomAccessInput input, const Schema& columns) {
+  return std::make_unique<ParquetReader>(std::move(input), columns);
+}
+
+}  // namespace lockstep

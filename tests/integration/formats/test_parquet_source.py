@@ -1,0 +1,195 @@
+"""Reading the Parquet files of Flink, PyArrow and DuckDB."""
+
+import datetime
+import json
+import random
+import shutil
+from decimal import Decimal
+
+import duckdb
+import pyarrow
+import pyarrow.parquet
+import pytest
+from background_process import RunningJob
+from bounded_run import run_bounded
+from lockstep_command import CONNECTOR_CASES_DIRECTORY, FAILED_STATUS, prepare_job, read_committed_rows, run_lockstep
+
+NESTED_COLUMNS = """id BIGINT, label STRING, price DECIMAL(20, 3), created TIMESTAMP(6), absent INT,
+  scores MAP<STRING, DOUBLE>, visits ARRAY<ROW<absent DATE, seen TIMESTAMP(6), codes ARRAY<INT>>>"""
+
+
+def write_parquet_job(directory, columns, query="SELECT * FROM samples", sink_columns=None, options=""):
+    (directory / "job.sql").write_text(f"""
+        CREATE TABLE samples ({columns})
+        WITH ('connector' = 'filesystem', 'path' = 'samples.parquet', 'format' = 'parquet' {options});
+        CREATE TABLE copied ({sink_columns or columns})
+        WITH ('connector' = 'filesystem', 'path' = 'output/copied', 'format' = 'json');
+        INSERT INTO copied {query};""")
+
+
+def write_samples(directory, columns, **options):
+    pyarrow.parquet.write_table(pyarrow.table(columns), directory / "samples.parquet", **options)
+
+
+def read_copied_rows(directory):
+    return sorted(
+        map(json.loads, read_committed_rows(directory / "output").get("copied", [])), key=lambda row: row["id"]
+    )
+
+
+def generate_nested_table():
+    generator = random.Random(7)
+
+    def make_nullable(value):
+        return None if generator.random() < 0.2 else value
+
+    def make_time():
+        return make_nullable(datetime.datetime(generator.randrange(1900, 2100), 2, 3, 4, 5, 6, 654321))
+
+    def make_visit():
+        codes = [make_nullable(code) for code in range(generator.randrange(3))]
+        return make_nullable({"codes": make_nullable(codes), "undeclared": "text", "seen": make_time()})
+
+    rows = [
+        {
+            "visits": make_nullable([make_visit() for _ in range(generator.randrange(3))]),
+            "id": index,
+            "label": make_nullable("é" * generator.randrange(12)),
+            "price": make_nullable(Decimal(generator.randrange(-9999, 9999)) / 100),
+            "created": make_time(),
+            "scores": make_nullable({key: make_nullable(0.5) for key in "ab"[: generator.randrange(3)]}),
+        }
+        for index in range(9000)
+    ]
+    time_type = pyarrow.timestamp("us")
+    visit_fields = {"codes": pyarrow.large_list(pyarrow.int8()), "undeclared": pyarrow.string(), "seen": time_type}
+    types = {
+        "visits": pyarrow.list_(pyarrow.struct(visit_fields)),
+        "id": pyarrow.uint32(),
+        "label": pyarrow.dictionary(pyarrow.int32(), pyarrow.string()),
+        "price": pyarrow.decimal128(6, 2),
+        "created": time_type,
+        "scores": pyarrow.map_(pyarrow.string(), pyarrow.float32()),
+    }
+    return rows, pyarrow.Table.from_pylist(rows, pyarrow.schema(types))
+
+
+def convert_to_output(value):
+    if isinstance(value, list):
+        return list(map(convert_to_output, value))
+    if isinstance(value, dict):
+        fields = {key: convert_to_output(field) for key, field in value.items() if key != "undeclared"}
+        return fields | ({"absent": None} if value.keys() & {"id", "seen"} else {})
+    return {Decimal: float, datetime.datetime: str}.get(type(value), lambda same: same)(value)
+
+
+@pytest.mark.parametrize("command", [["reference"], ["run", "--nodes", 2, "--parallelism", 2]])
+def test_files_of_flink_give_the_rows_that_flink_read(tmp_path, command):
+    prepare_job(CONNECTOR_CASES_DIRECTORY / "parquet_source", tmp_path)
+    run_lockstep(tmp_path, *command, "job.sql")
+    expected_rows = read_committed_rows(CONNECTOR_CASES_DIRECTORY / "parquet_source/expected")
+    assert len(expected_rows) == 4
+    assert read_committed_rows(tmp_path / "output") == expected_rows
+
+
+@pytest.mark.parametrize("writer", ["pyarrow", "pyarrow_int96", "duckdb"])
+def test_nested_values_are_found_by_name(tmp_path, writer):
+    rows, table = generate_nested_table()
+    if writer == "duckdb":
+        duckdb.from_arrow(table).write_parquet(str(tmp_path / "samples.parquet"))
+    else:
+        options = {"use_deprecated_int96_timestamps": True, "data_page_version": "2.0", "compression": "zstd"}
+        write_samples(
+            tmp_path, table, row_group_size=5000, data_page_size=999, **(options if "int96" in writer else {})
+        )
+    write_parquet_job(tmp_path, NESTED_COLUMNS, options=", 'scan.skip.records' = 'samples.parquet:3-4'")
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
+    assert read_copied_rows(tmp_path) == convert_to_output(rows[:3] + rows[5:])
+    run_lockstep(tmp_path, "verify", "job.sql")
+    assert len(run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout.splitlines()) == 2
+
+
+@pytest.mark.parametrize(
+    ("values", "declared_type", "expected_error"),
+    [
+        (["1"], "INT", "has the type string in the file, which its declared type INT cannot hold"),
+        ([Decimal("1.25")], "DECIMAL(5, 1)", "has the type decimal128(3, 2) in the file"),
+        ([[1]], "INT", "has the type list<"),
+        ([2**31], "INT", "has the value 2147483648, which its declared type INT cannot hold"),
+        ([Decimal("123.5")], "DECIMAL(3, 1)", "has the value 1235E-1"),
+        ([b"\xff"], "STRING", "has text that is not valid UTF-8"),
+    ],
+)
+def test_value_outside_its_declared_type_fails_the_job(tmp_path, values, declared_type, expected_error):
+    write_samples(tmp_path, {"id": values})
+    write_parquet_job(tmp_path, f"id {declared_type}")
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert f"partition 0, offset 0 (file {tmp_path}/samples.parquet): column 'id' {expected_error}" in error
+
+
+def test_damage_fails_the_job_unless_its_column_is_unused(tmp_path):
+    options = {"compression": "none", "write_page_checksum": True, "write_statistics": False}
+    write_samples(tmp_path, {"id": [1], "note": ["original"]}, **options)
+    path = tmp_path / "samples.parquet"
+    content = path.read_bytes()
+    write_parquet_job(tmp_path, "id INT, note STRING")
+    for damaged_content in (b"", content[:-3], content.replace(b"original", b"modified")):
+        path.write_bytes(damaged_content)
+        error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+        assert "samples.parquet): cannot read the Parquet file" in error
+    write_parquet_job(tmp_path, "id INT, note STRING", "SELECT 7, 'constant' FROM samples")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 7, "note": "constant"}]
+
+
+def test_resume_within_a_row_group_refuses_another_file(tmp_path):
+    # The generator holds the union's watermark, so the job stops among the last rows, which are a second apart.
+    seconds = [max(index - 55000, 0) for index in range(60000)]
+    times = [datetime.datetime(2025, 1, 1) + datetime.timedelta(seconds=second) for second in seconds]
+    columns = {"id": range(len(times)), "created": times}
+    write_samples(tmp_path, columns, row_group_size=25000, use_deprecated_int96_timestamps=True)
+    shutil.copy(tmp_path / "samples.parquet", tmp_path / "original")
+
+    def write_job(is_real_time):
+        query = """WITH merged AS (SELECT * FROM samples UNION ALL SELECT -1, event_time FROM bid)
+            SELECT id, window_start FROM TUMBLE(TABLE merged, DESCRIPTOR(created), INTERVAL '1' SECOND)
+            GROUP BY window_start, window_end, id"""
+        sink_columns = "id INT, created TIMESTAMP(3)"
+        source_columns = f"{sink_columns}, WATERMARK FOR created AS created"
+        write_parquet_job(tmp_path, source_columns, query, sink_columns)
+        (tmp_path / "job.sql").write_text(f"""
+            CREATE TABLE bid (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+            WITH ('connector' = 'vireo-generator', 'scale' = '0.0002', 'partitions' = '8', 'duration' = '300 s',
+              'real-time' = '{is_real_time}', 'start-time' = '2025-01-01 00:00:00');
+            {(tmp_path / "job.sql").read_text()}""")
+
+    write_job(is_real_time="true")
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: len(read_copied_rows(tmp_path)) > 55000, "the first window")
+    write_job(is_real_time="false")
+    write_samples(tmp_path, columns | {"id": range(1, len(times) + 1)})
+    assert "the file was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    shutil.copy(tmp_path / "original", tmp_path / "samples.parquet")
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
+    expected_rows = [{"id": index, "created": str(time)} for index, time in enumerate(times)]
+    assert [row for row in read_copied_rows(tmp_path) if row["id"] >= 0] == expected_rows
+
+
+@pytest.mark.parametrize(("file_count", "row_count"), [(1, 680_000), (200, 3400)])
+def test_input_of_ten_times_the_memory_limit(tmp_path, file_count, row_count):
+    schema = pyarrow.schema({"id": pyarrow.int64(), "note": pyarrow.string(), "created": pyarrow.timestamp("ms")})
+    notes = pyarrow.chunked_array([pyarrow.array([None, "x" * 4000] * 1700)] * (row_count // 3400))
+    table = pyarrow.table([range(row_count), notes, range(row_count)], schema=schema)
+    options = {"use_dictionary": False, "compression": "zstd", "write_batch_size": 64}
+    pyarrow.parquet.write_table(table, tmp_path / "original", row_group_size=row_count // 2, **options)
+    (tmp_path / "samples.parquet").mkdir()
+    for index in range(file_count):
+        shutil.copy(tmp_path / "original", tmp_path / "samples.parquet" / str(index))
+    columns = "id BIGINT, note STRING, created TIMESTAMP(3), WATERMARK FOR created AS created"
+    query = """SELECT SUM(id), SUM(CHAR_LENGTH(note)) FROM TUMBLE(TABLE samples, DESCRIPTOR(created), INTERVAL '1' DAY)
+        GROUP BY window_start, window_end"""
+    write_parquet_job(tmp_path, columns, query, "id BIGINT, text_size BIGINT")
+    run_bounded(
+        tmp_path, "run", "job.sql", "--parallelism", 2, "--memory-limit", "128MiB", max_resident_bytes=128 << 20
+    )
+    assert read_copied_rows(tmp_path) == [{"id": file_count * sum(range(row_count)), "text_size": 680_000 * 2000}]
