@@ -179,6 +179,7 @@ PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   PlannerOptions options{spec.reference_fraction(), spec.planner_seed()};
   options.checkpoint_interval_ms = spec.checkpoint_interval_ms();
   std::ranges::transform(spec.queries(), std::back_inserter(options.query_starts), DecodeQueryStart);
+  options.first_chained_start_id = spec.first_chained_start_id();
   for (const proto::StateName& name : spec.state_names()) {
     options.state_names[name.key()] = {name.key(), name.state_id(), name.member_id()};
   }

@@ -251,6 +251,15 @@ bool MigratePatterns(const PhysicalPlan& plan, proto::Manifest& manifest) {
   return is_migrated;
 }
 
+// No release without stored plans had chains (PlannerOptions::first_chained_start_id).
+void KeepSerialOperators(proto::JobSpec& spec) {
+  if (!spec.plan().empty()) return;
+  uint64_t last_start_id = 0;
+  for (const QueryStart& start : GetPlannerOptions(spec).query_starts)
+    last_start_id = std::max(last_start_id, start.checkpoint_id);
+  spec.set_first_chained_start_id(last_start_id + 1);
+}
+
 }  // namespace
 
 void AddVersion1QueryTables(Identity& identity) {
@@ -275,6 +284,7 @@ void CheckUnsavedOptionsAreConfirmed(const LogicalPlan& plan, const proto::Manif
 }
 
 bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
+  KeepSerialOperators(*manifest.mutable_spec());
   const bool has_migrated_fingerprints = MigrateFingerprints(plan, manifest);
   const bool has_migrated_patterns = MigratePatterns(plan, manifest);
   const bool has_migrated_positions = MigrateStatelessPositions(plan, manifest);

@@ -8,6 +8,7 @@
 #include "native/row_block.h"
 #include "native/row_store.h"
 #include "native/sort_key.h"
+#include "native/tagging_state_writer.h"
 
 namespace lockstep {
 namespace {
@@ -22,28 +23,6 @@ constexpr size_t kMaxUnpagedBytes = size_t{256} << 20;
 // Each paged run keeps one chunk in memory. The divisor applies to the BufferManager's capacity.
 constexpr size_t kChunkSizeDivisor = 512;
 constexpr size_t kMinChunkRowCount = 4;
-
-class InnerStateWriter final : public StateWriter {
- public:
-  explicit InnerStateWriter(StateWriter& writer) : writer_(writer) {}
-
-  bool Reuse(uint64_t block_id) override { return writer_.Reuse(block_id); }
-  bool ReuseRestored(uint64_t restored_id) override { return writer_.ReuseRestored(restored_id); }
-
-  void Add(uint64_t block_id, StateBlock block) override { writer_.Add(block_id, AddTag(std::move(block))); }
-
-  void AddDeferred(uint64_t block_id, const std::function<StateBlock()>& create_block) override {
-    writer_.AddDeferred(block_id, [create_block] { return AddTag(create_block()); });
-  }
-
- private:
-  static StateBlock AddTag(StateBlock block) {
-    block.header.push_back(kInnerBlockTag);
-    return block;
-  }
-
-  StateWriter& writer_;
-};
 
 // A part of a SortedRun, in the form of FlattenOrder.
 struct PagedChunk {
@@ -139,6 +118,10 @@ class ReorderingOperator final : public Operator {
     return inner_operator_->GetOutputWatermark(GetInnerWatermark(watermark));
   }
 
+  MarkerBound FindMarkerBound(int64_t watermark) override {
+    return inner_operator_->FindMarkerBound(GetInnerWatermark(watermark));
+  }
+
   void SpillLargeValues(size_t min_bytes) override { inner_operator_->SpillLargeValues(min_bytes); }
 
   // The unpaged runs arrived after all others, so merging them keeps the order of equal sort keys.
@@ -160,7 +143,7 @@ class ReorderingOperator final : public Operator {
   }
 
   void Snapshot(StateWriter& writer) override {
-    InnerStateWriter inner_writer(writer);
+    TaggingStateWriter inner_writer(writer, kInnerBlockTag);
     inner_operator_->Snapshot(inner_writer);
     for (auto& [run_id, run] : runs_) {
       const std::vector<int>& key_columns = key_columns_[run.input_index];
@@ -180,12 +163,7 @@ class ReorderingOperator final : public Operator {
 
   void Restore(const StateBlock& block) override {
     LOCKSTEP_CHECK(!block.header.empty(), "a block of {} rows has no header", block.rows.row_count);
-    if (block.header.back() == kInnerBlockTag) {
-      StateBlock inner_block = block;
-      inner_block.header.pop_back();
-      inner_operator_->Restore(inner_block);
-      return;
-    }
+    if (block.header.back() == kInnerBlockTag) return inner_operator_->Restore(RemoveBlockTag(block));
     if (block.rows.row_count == 0) return;
     ByteReader reader(block.header);
     const size_t input_index = reader.ReadVarint();

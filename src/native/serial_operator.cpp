@@ -97,11 +97,7 @@ class StampingOutput final : public OperatorOutput {
       : output_(output), next_position_(next_position), timer_inputs_(timer_inputs) {}
 
   void Emit(int output_index, Batch rows) override {
-    std::vector<int64_t> values(rows.row_count, -1);
-    rows.order.partition_ids = MakeBigIntColumn(values);
-    std::iota(values.begin(), values.end(), next_position_);
-    rows.order.positions = MakeBigIntColumn(values);
-    next_position_ += std::ssize(values);
+    StampSerialOrderKeys(rows, next_position_);
     output_.Emit(output_index, std::move(rows));
   }
 
@@ -333,6 +329,14 @@ class SerialOperator final : public Operator {
 };
 
 }  // namespace
+
+void StampSerialOrderKeys(Batch& rows, int64_t& next_position) {
+  std::vector<int64_t> values(rows.row_count, -1);
+  rows.order.partition_ids = MakeBigIntColumn(values);
+  std::iota(values.begin(), values.end(), next_position);
+  rows.order.positions = MakeBigIntColumn(values);
+  next_position += std::ssize(values);
+}
 
 std::unique_ptr<Operator> CreateSerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
                                                const std::map<int, int>& partition_counts,

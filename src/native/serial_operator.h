@@ -41,6 +41,9 @@ class SerialComputation {
   virtual OperatorMetrics GetMetrics() const = 0;
 };
 
+// Gives `rows` the partition id -1 and consecutive positions from `next_position` on, which it increases.
+void StampSerialOrderKeys(Batch& rows, int64_t& next_position);
+
 // Returns the only instance of an operator that runs `computation`. Its ordered inputs are `row_input_count` inputs of
 // rows, and then the united SourceStep::kWatermarkOutput of the tables in `partition_counts`, which is by table index.
 // A table in append order counts as one partition.

@@ -83,8 +83,16 @@ ColumnPtr EncodeSortKeys(const FiringColumns& firings) {
   return sort_keys;
 }
 
-int64_t DecodeFireTime(std::string_view sort_key) {
-  return static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(sort_key.data())) ^ kSignBit);
+ColumnPtr MakeSortKeyColumn(std::span<const std::string> sort_keys) {
+  auto column = std::make_shared<Column>(DataType{TypeKind::kBytes}, sort_keys.size());
+  for (size_t row = 0; row < sort_keys.size(); ++row) column->SetString(row, sort_keys[row]);
+  return column;
+}
+
+void AppendSortKeyInteger(int64_t value, std::string& sort_key) { AppendElement(value, sort_key); }
+
+int64_t DecodeSortKeyInteger(std::string_view bytes) {
+  return static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(bytes.data())) ^ kSignBit);
 }
 
 int64_t DecodeWindowEnd(std::string_view sort_key) { return DecodeFireTime(sort_key.substr(sizeof(int64_t))); }

@@ -20,7 +20,13 @@ struct FiringColumns {
 // Returns the column RowOrder::sort_keys: memcmp on it gives the order in which the reference emits the rows.
 ColumnPtr EncodeSortKeys(const FiringColumns& firings);
 
-int64_t DecodeFireTime(std::string_view sort_key);
+ColumnPtr MakeSortKeyColumn(std::span<const std::string> sort_keys);
+
+// Appends 8 bytes that compare like `value`, and decodes the first 8 of `bytes`.
+void AppendSortKeyInteger(int64_t value, std::string& sort_key);
+int64_t DecodeSortKeyInteger(std::string_view bytes);
+
+inline int64_t DecodeFireTime(std::string_view sort_key) { return DecodeSortKeyInteger(sort_key); }
 int64_t DecodeWindowEnd(std::string_view sort_key);
 void ReplaceTimes(int64_t fire_time, int64_t window_end, std::string& sort_key);
 

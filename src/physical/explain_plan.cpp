@@ -37,8 +37,10 @@ std::string DescribeInputs(const SinkStep& sink, const PhysicalPlan& plan) { ret
 std::string DescribeInputs(const OperatorStep& step, const PhysicalPlan& plan) {
   std::vector<std::string> texts;
   for (const OperatorInput& input : step.inputs) {
+    if (input.streams.empty()) continue;
     std::string& text = texts.emplace_back(FormatStreams(input.streams, plan));
-    if (step.distribution == Distribution::kHash) text += fmt::format(" by ${}", fmt::join(input.key_columns, ", $"));
+    if (step.distribution == Distribution::kHash)
+      text += input.key_columns.empty() ? " to all" : fmt::format(" by ${}", fmt::join(input.key_columns, ", $"));
     if (input.is_ordered) text += " in order";
   }
   if (step.distribution == Distribution::kSingle) texts.emplace_back("one instance");

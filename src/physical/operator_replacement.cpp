@@ -50,9 +50,10 @@ std::string FindMissingNativeReason(const LogicalNode& node) {
 }
 
 // The same for the further conditions of a SESSION without an aggregate.
-std::string FindSessionAssignFallbackReason(ReplacedNode node, const PlannerOptions& options) {
+std::string FindSessionAssignFallbackReason(ReplacedNode node, const PlannerOptions& options, bool allows_chains) {
   if (!HasOperation<WindowAssignNode>(*node.logical) || !IsSessionNode(*node.logical)) return "";
-  if (!node.inputs.front().output.HasOrderKeys()) return "SESSION without an aggregate reads derived rows";
+  if (!node.inputs.front().output.HasOrderKeys() && !allows_chains)
+    return "SESSION without an aggregate reads derived rows";
   if (!ListUnorderedClockChanges(std::get<WindowAssignNode>(node.logical->operation).window).empty()) {
     return "at a past clock change of this time zone, sessions do not fire by ascending end";
   }
@@ -193,11 +194,73 @@ bool ComparesSortKeys(const ReplacedNode& node) {
          (HasOperation<WindowTopNNode>(*node.logical) || HasOperation<WindowDeduplicateNode>(*node.logical));
 }
 
-void RequireOrderedOutput(ReplacedNode& node);
+bool CanChain(const ReplacedNode& node) {
+  const LogicalNode& logical = *node.logical;
+  // The marker of such a join depends on that of its input, which only a serial subtree can combine.
+  const bool joins_trailing_rows =
+      HasOperation<IntervalJoinNode>(logical) &&
+      std::ranges::any_of(logical.inputs, [](const LogicalNodePtr& input) { return HasTrailingRows(*input); });
+  return node.mode == ExecutionMode::kNative && !joins_trailing_rows &&
+         std::ranges::all_of(node.inputs, [](const ReplacedNode& input) { return CanChain(input); });
+}
 
-void ReplaceStatefulNode(ReplacedNode& node) {
+// Whether the node would otherwise have, or need, an operator with one instance for all its rows.
+bool NeedsChain(const ReplacedNode& node) {
+  const auto has_input = [&](const auto& predicate) { return std::ranges::any_of(ListProducers(node), predicate); };
+  const auto emits_late_timer_rows = [](const ReplacedNode* input) { return EmitsLateTimerRows(*input->logical); };
+  const auto is_keyed_join = [](const ReplacedNode* input) {
+    return IsSerialJoin(*input->logical) && !FindJoinCondition(*input->logical)->keys.empty();
+  };
+  return !FindSerialReason(node).empty() || (is_keyed_join(&node) && has_input(emits_late_timer_rows)) ||
+         ((node.needs_ordered_input || NeedsAscendingWatermarks(node)) && has_input(is_keyed_join));
+}
+
+void RequireOrderedOutput(ReplacedNode& node, bool allows_chains);
+void DeriveStatelessProperties(ReplacedNode& node);
+
+void UpdateStatelessInputs(ReplacedNode& node) {
+  for (ReplacedNode& input : node.inputs) {
+    if (IsStateful(*input.logical)) continue;
+    UpdateStatelessInputs(input);
+    DeriveStatelessProperties(input);
+  }
+}
+
+// `table_count` is that of the chain's root. An entry of the timeline waits for the rows that it fires, so a producer
+// that lacks some of those tables must not wait for them.
+void ChainNode(ReplacedNode& node, size_t table_count) {
+  for (ReplacedNode* producer : ListProducers(node)) {
+    if (!IsStateful(*producer->logical)) continue;
+    producer->is_skippable = producer->needs_consumer_watermark = false;
+    const size_t own_table_count = ListScannedTables(*producer->logical).size();
+    producer->is_inside_chain = IsSerialJoin(*producer->logical);
+    producer->is_ahead_of_cut = node.is_ahead_of_cut || own_table_count < table_count;
+    if (!producer->is_inside_chain) RequireOrderedOutput(*producer, /*allows_chains=*/true);
+    if (producer->is_inside_chain || producer->is_ahead_of_cut) ChainNode(*producer, table_count);
+  }
+  UpdateStatelessInputs(node);
+  node.is_chained = true;
+  node.needs_reordering = node.needs_exact_watermarks = false;
+  node.depth = std::ranges::max_element(node.inputs, {}, &ReplacedNode::depth)->depth + 1;
+  node.output = IsSerialJoin(*node.logical) ? kSerialOutput
+                                            : StreamProperties{RowOrigin::kTimers, EmitsLateTimerRows(*node.logical),
+                                                               /*has_serial_input=*/true};
+}
+
+void ReplaceStatefulNode(ReplacedNode& node, bool allows_chains) {
+  allows_chains = allows_chains && CanChain(node);
+  // The order of a temporal join's left rows within one step only decides the order of its results.
+  const bool ignores_left_order =
+      allows_chains && HasOperation<TemporalJoinNode>(*node.logical) && !node.needs_ordered_output;
   if (node.needs_ordered_input) {
-    for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
+    for (ReplacedNode& input : std::span(node.inputs).subspan(ignores_left_order ? 1 : 0))
+      RequireOrderedOutput(input, allows_chains);
+  }
+  if (node.is_chained || (allows_chains && NeedsChain(node)))
+    return ChainNode(node, ListScannedTables(*node.logical).size());
+  if (ignores_left_order) {
+    RequireOrderedOutput(node.inputs.front(), allows_chains);
+    if (NeedsChain(node)) return ChainNode(node, ListScannedTables(*node.logical).size());
   }
   if (HasOperation<OverAggregateNode>(*node.logical) && !FindSerialReason(node).empty() && CanMergeTimerRows(node)) {
     node.needs_exact_watermarks = true;
@@ -221,10 +284,11 @@ void ReplaceStatefulNode(ReplacedNode& node) {
   node.depth = 0;
   for (ReplacedNode& input : node.inputs) {
     node.depth = std::max(node.depth, input.depth + 1);
-    if (input.output.origin == RowOrigin::kSerial && needs_ordered_watermarks) RequireOrderedOutput(input);
+    if (input.output.origin == RowOrigin::kSerial && needs_ordered_watermarks)
+      RequireOrderedOutput(input, allows_chains);
     if (input.output.origin != RowOrigin::kTimers) continue;
     if (node.needs_ordered_input ? !ComparesSortKeys(node) : input.output.can_be_late && needs_ordered_watermarks) {
-      RequireOrderedOutput(input);
+      RequireOrderedOutput(input, allows_chains);
       node.needs_reordering = true;
     }
   }
@@ -241,14 +305,16 @@ void DeriveStatelessProperties(ReplacedNode& node) {
 
 // A window join emits the rows of a key in their order of arrival, so ordering its output orders its inputs too, and
 // can change how it runs.
-void RequireOrderedOutput(ReplacedNode& node) {
+void RequireOrderedOutput(ReplacedNode& node, bool allows_chains) {
   if (std::exchange(node.needs_ordered_output, true) || node.mode == ExecutionMode::kReferenceSubtree) return;
   if (!IsStateful(*node.logical)) {
-    for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
+    for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input, allows_chains);
     DeriveStatelessProperties(node);
   } else if (HasOperation<WindowJoinNode>(*node.logical)) {
     node.needs_ordered_input = true;
-    ReplaceStatefulNode(node);
+    ReplaceStatefulNode(node, allows_chains);
+  } else if (node.is_chained) {
+    ReplaceStatefulNode(node, /*allows_chains=*/true);
   }
 }
 
@@ -266,18 +332,17 @@ void AddToReport(const ReplacedNode& node, QueryReport& report) {
   for (const ReplacedNode& input : node.inputs) AddToReport(input, report);
 }
 
-}  // namespace
-
-ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
-                              ScanMode scan_mode) {
+ReplacedNode ReplaceSubtree(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
+                            ScanMode scan_mode, bool allows_chains) {
   ReplacedNode node{.logical = root,
                     .signature = options.signature_scheme->identify_node(*root, start_checkpoint_id),
                     .start_checkpoint_id = start_checkpoint_id,
                     .scan_mode = scan_mode};
   for (const LogicalNodePtr& input : root->inputs)
-    node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id, scan_mode));
+    node.inputs.push_back(ReplaceSubtree(input, options, start_checkpoint_id, scan_mode, allows_chains));
   node.fallback_reason = FindMissingNativeReason(*root);
-  if (node.fallback_reason.empty()) node.fallback_reason = FindSessionAssignFallbackReason(node, options);
+  if (node.fallback_reason.empty())
+    node.fallback_reason = FindSessionAssignFallbackReason(node, options, allows_chains && CanChain(node));
   if (node.fallback_reason.empty() && IsChosenForReference(node, options)) {
     node.fallback_reason = "reference operators were requested";
   }
@@ -290,8 +355,8 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
           options.signature_scheme->identify_subtree(*unchecked_root, start_checkpoint_id);
     }
     node.needs_ordered_input = !DescribeNodeOrderSensitivity(*root).empty();
-    ReplaceStatefulNode(node);
-    if (scan_mode == ScanMode::kAppend && !options.skippable_tables.empty() &&
+    ReplaceStatefulNode(node, allows_chains);
+    if (!node.is_chained && scan_mode == ScanMode::kAppend && !options.skippable_tables.empty() &&
         GetIdleInputRule(*root) == IdleInputRule::kSkip) {
       MarkSkippableInputs(node, options.skippable_tables);
     }
@@ -299,6 +364,28 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
     DeriveStatelessProperties(node);
   }
   return node;
+}
+
+// Whether each row of the node's producers gives at most one output row.
+bool KeepsRanksDistinct(const ReplacedNode& node) {
+  const LogicalNode& logical = *node.logical;
+  if (IsStateful(logical)) return true;
+  return !HasOperation<UnnestNode>(logical) && !HasOperation<WindowAssignNode>(logical) &&
+         std::ranges::all_of(node.inputs, KeepsRanksDistinct);
+}
+
+}  // namespace
+
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
+                              ScanMode scan_mode) {
+  return ReplaceSubtree(root, options, start_checkpoint_id, scan_mode,
+                        /*allows_chains=*/start_checkpoint_id >= options.first_chained_start_id);
+}
+
+bool IsShardedChainJoin(const ReplacedNode& join) {
+  const bool needs_distinct_ranks = join.needs_ordered_output || HasOperation<IntervalJoinNode>(*join.logical);
+  return !FindJoinCondition(*join.logical)->keys.empty() && (!join.needs_ordered_output || join.is_inside_chain) &&
+         (!needs_distinct_ranks || std::ranges::all_of(join.inputs, KeepsRanksDistinct));
 }
 
 QueryReport CreateQueryReport(const ReplacedNode& root) {

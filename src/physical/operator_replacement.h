@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "physical/physical_plan.h"
+#include "plan/node_kinds.h"
 
 namespace lockstep {
 
@@ -57,6 +58,11 @@ struct ReplacedNode {
   bool is_skippable = false;
   // For kReferenceSubtree: its stateless nodes and interval joins are native (physical/serial_subtree.h).
   bool has_native_stages = false;
+  // It receives its rows and watermarks through the timeline of a chain (native/chain/timeline.h).
+  bool is_chained = false;
+  bool is_inside_chain = false;  // It is a join that belongs to its consumer's chain.
+  // Its timers follow its own tables even beyond the cut, which in watermark order follows the slowest table.
+  bool is_ahead_of_cut = false;
   // The greatest number of operators between the scans and the node's output.
   int depth = 0;
 };
@@ -64,6 +70,25 @@ struct ReplacedNode {
 // Chooses a native operator for each node of one query where an exact one exists (journal/derived-row-order.md).
 ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
                               ScanMode scan_mode);
+
+// Both return scans and stateful nodes from left to right: those whose rows `node` outputs, and those next below it.
+template <typename Node>
+std::vector<Node*> ListOutputProducers(Node& node);
+
+template <typename Node>
+std::vector<Node*> ListProducers(Node& node) {
+  std::vector<Node*> producers;
+  for (Node& input : node.inputs) std::ranges::copy(ListOutputProducers(input), std::back_inserter(producers));
+  return producers;
+}
+
+template <typename Node>
+std::vector<Node*> ListOutputProducers(Node& node) {
+  return IsStateful(*node.logical) || node.inputs.empty() ? std::vector{&node} : ListProducers(node);
+}
+
+// Whether a chained interval or temporal join is divided by key.
+bool IsShardedChainJoin(const ReplacedNode& join);
 
 QueryReport CreateQueryReport(const ReplacedNode& root);
 

@@ -13,6 +13,7 @@
 #include "native/timestamp_truncation.h"
 #include "native/watermark_stamper.h"
 #include "native/windowed_input.h"
+#include "physical/chain_planner.h"
 #include "physical/node_properties.h"
 #include "physical/row_operator_adapter.h"
 #include "physical/serial_stage.h"
@@ -33,20 +34,6 @@ void TruncateInputTimestamps(const LogicalNode& node, OperatorStep& step, Stream
     }
     for (StreamId& stream : step.inputs[index].streams) stream = builder.AddTruncation(stream, columns);
   }
-}
-
-OperatorInput CreateWatermarkInput(const OperatorStreams& streams) {
-  OperatorInput input{.is_ordered = true};
-  for (const auto& [table_index, stream] : streams.watermarks_by_table) input.streams.push_back(stream);
-  return input;
-}
-
-// Returns the argument of CreateSerialOperator.
-std::map<int, int> CountPartitions(const OperatorStreams& streams, const OperatorContext& context) {
-  std::map<int, int> partition_counts;
-  for (const auto& [table_index, stream] : streams.watermarks_by_table)
-    partition_counts[table_index] = streams.is_append_order ? 1 : context.partition_counts.at(table_index);
-  return partition_counts;
 }
 
 void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams, NodeNumbering numbering,
@@ -166,6 +153,8 @@ void AddWatermarkStamper(const OperatorStreams& streams, OperatorStep& consumer,
 }
 
 OperatorFactory PlanRankOperator(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  // The filter would need the exact watermarks.
+  if (node.is_chained) return CompileWindowRankOperator(CreateRanking(*node.logical, false), node.needs_ordered_output);
   const Ranking ranking =
       CreateRanking(*node.logical, node.needs_ordered_input && !node.inputs.front().output.HasOrderKeys());
   for (StreamId& stream : step.inputs.front().streams) {
@@ -231,6 +220,10 @@ std::string_view GetModeName(ExecutionMode mode) {
 }
 
 std::string GetOperatorLayout(const ReplacedNode& node) {
+  if (node.is_chained) {
+    const bool is_ordered = IsSerialJoin(*node.logical) ? node.needs_ordered_output : node.needs_ordered_input;
+    return fmt::format("chained{}{} ", is_ordered ? ", ordered" : "", node.is_ahead_of_cut ? ", ahead of the cut" : "");
+  }
   return fmt::format("{}{}{} {}", GetModeName(node.mode), node.needs_ordered_input ? ", ordered" : "",
                      node.needs_reordering ? ", reordered" : "", node.has_native_stages ? "native stages " : "");
 }
@@ -260,6 +253,19 @@ std::string GetOperatorIdentity(const ReplacedNode& node) {
          (node.mode == ExecutionMode::kReferenceSubtree ? node.subtree_signature : node.signature);
 }
 
+OperatorInput CreateWatermarkInput(const OperatorStreams& streams) {
+  OperatorInput input{.is_ordered = true};
+  for (const auto& [table_index, stream] : streams.watermarks_by_table) input.streams.push_back(stream);
+  return input;
+}
+
+std::map<int, int> CountPartitions(const OperatorStreams& streams, const OperatorContext& context) {
+  std::map<int, int> partition_counts;
+  for (const auto& [table_index, stream] : streams.watermarks_by_table)
+    partition_counts[table_index] = streams.is_append_order ? 1 : context.partition_counts.at(table_index);
+  return partition_counts;
+}
+
 bool IsSerialOperator(const ReplacedNode& node) {
   return node.output.origin == RowOrigin::kSerial || node.needs_exact_watermarks;
 }
@@ -268,9 +274,9 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
                                        std::vector<int> query_indexes, const StateNames& state_names,
                                        StreamBuilder& builder, std::vector<PhysicalNode>& nodes) {
   const NodeNumbering numbering = ChooseNodeNumbering(node, state_names);
-  const std::string identity = numbering == NodeNumbering::kAllNodes
-                                   ? GetOperatorIdentity(node)
-                                   : GetOperatorLayout(node) + node.unchecked_subtree_signature;
+  std::string identity = node.is_chained ? streams.chain->GetIdentity(node) : GetOperatorIdentity(node);
+  if (numbering == NodeNumbering::kWithoutCheckNodes)
+    identity = GetOperatorLayout(node) + node.unchecked_subtree_signature;
   StateName name = FindOrCreateStateName(state_names, "", identity);
   name.layout = GetOperatorLayout(node);
   if (node.mode == ExecutionMode::kReferenceSubtree) name.layout += FormatTreeShape(*RemoveScanChecks(node.logical));
@@ -281,6 +287,7 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
   const auto get_last_index = [&] { return static_cast<int>(nodes.size()) - 1; };
+  if (node.is_chained && IsSerialJoin(*node.logical)) return streams.chain->AddJoin(node, std::move(step));
   // A join that has run as one instance, for a consumer that the job has since lost, stays one.
   if (CanShardIntervalJoin(node) && !state_names.contains(name.key)) {
     AddShardedIntervalJoin(node, streams, FindOrCreateStateName(state_names, "by key ", identity, identity),
@@ -293,9 +300,11 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
   } else {
     PlanShardedOperator(node, step, builder);
   }
-  nodes.push_back({fmt::format("{} [{}{}]", DescribeNode(*node.logical), GetModeName(node.mode),
-                               node.needs_reordering ? ", reorders derived rows" : ""),
-                   std::move(step)});
+  if (node.is_chained) streams.chain->ConnectRoot(step);
+  nodes.push_back(
+      {fmt::format("{} [{}{}{}]", DescribeNode(*node.logical), GetModeName(node.mode),
+                   node.is_chained ? ", chained" : "", node.needs_reordering ? ", reorders derived rows" : ""),
+       std::move(step)});
   return {{get_last_index()}};
 }
 

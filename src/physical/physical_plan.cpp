@@ -9,6 +9,7 @@
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
 #include "physical/aggregate_planner.h"
+#include "physical/chain_planner.h"
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/operator_steps.h"
@@ -100,7 +101,7 @@ class PhysicalPlanner {
   void RegisterOperators(const ReplacedNode& node, int query_index, bool feeds_state = false) {
     for (const ReplacedNode& input : node.inputs)
       RegisterOperators(input, query_index, feeds_state || IsStateful(*node.logical));
-    if (!IsStateful(*node.logical)) return;
+    if (!IsStateful(*node.logical) || node.is_inside_chain) return;
     const auto [entry, is_new] = operators_.try_emplace({GetOperatorIdentity(node), node.scan_mode});
     SharedOperator& shared = entry->second;
     if (is_new) {
@@ -121,27 +122,62 @@ class PhysicalPlanner {
       operator_identity_ = GetOperatorIdentity(node);
       watermark_nodes_ = operator_scans_.empty() ? std::vector<WatermarkNode>() : ListWatermarkNodes(*node.logical);
       producers_.clear();
-      if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
-        AddAggregateRequest(*shared, groups);
-        continue;
-      }
       const std::vector query_indexes(shared->query_indexes.begin(), shared->query_indexes.end());
-      const std::vector<StreamId> outputs =
-          AddOperatorNodes(node, PlanOperatorStreams(node), query_indexes, options_.state_names, builder_, plan_.nodes);
-      AddModeToStateIds(outputs.front().node_index, node.scan_mode);
-      shared->output = outputs.front();
-      if (outputs.size() > 1) added_streams_[outputs.front()] = outputs.back();
+      if (node.is_chained) {
+        PlanChain(*shared, query_indexes);
+      } else if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
+        AddAggregateRequest(*shared, groups);
+      } else {
+        shared->output = PlanOperator(node, query_indexes);
+        AddModeToStateIds(shared->output.node_index, node.scan_mode);
+      }
     }
     for (AggregateGroup& group : groups) {
-      group.input.column_signatures =
-          builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
-      for (StreamId& stream : group.input.streams) stream = builder_.AddChecks(stream, group.checks);
       const size_t first_node_index = plan_.nodes.size();
-      const std::vector<StreamId> outputs =
-          PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
-      for (size_t index = 0; index < outputs.size(); ++index) group.operators[index]->output = outputs[index];
+      PlanAggregateGroup(group);
       AddModeToStateIds(first_node_index, group.operators.front()->node.scan_mode);
     }
+  }
+
+  StreamId PlanOperator(const ReplacedNode& node, const std::vector<int>& query_indexes) {
+    const std::vector<StreamId> outputs =
+        AddOperatorNodes(node, PlanOperatorStreams(node), query_indexes, options_.state_names, builder_, plan_.nodes);
+    if (outputs.size() > 1) added_streams_[outputs.front()] = outputs.back();
+    return outputs.front();
+  }
+
+  void PlanAggregateGroup(AggregateGroup& group) {
+    group.input.column_signatures =
+        builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
+    for (StreamId& stream : group.input.streams) stream = builder_.AddChecks(stream, group.checks);
+    const std::vector<StreamId> outputs =
+        PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
+    for (size_t index = 0; index < outputs.size(); ++index) group.operators[index]->output = outputs[index];
+  }
+
+  void PlanChain(SharedOperator& shared, const std::vector<int>& query_indexes) {
+    const ReplacedNode& root = shared.node;
+    const size_t first_node_index = plan_.nodes.size();
+    OperatorStreams streams{.inputs = {{}}, .is_append_order = IsAppendOrder(root)};
+    AddScanStreams(root, streams);
+    for (const ReplacedNode* scan : ListChainScans(root))
+      streams.inputs.front().push_back(PlanScan(*scan->logical, root, true).stream);
+    chain_.emplace(root, streams, query_indexes, options_.state_names, builder_, plan_.nodes);
+    if (HasOperation<WindowAggregateNode>(*root.logical)) {
+      std::vector<AggregateGroup> groups;
+      AddAggregateRequest(shared, groups);
+      PlanAggregateGroup(groups.front());
+      // It must follow the operators that report its producers' progress.
+      PhysicalNode aggregate = std::move(plan_.nodes.back());
+      plan_.nodes.pop_back();
+      chain_->ConnectRoot(std::get<OperatorStep>(aggregate.step));
+      shared.output = {static_cast<int>(plan_.nodes.size())};
+      plan_.nodes.push_back(std::move(aggregate));
+    } else {
+      shared.output = PlanOperator(root, query_indexes);
+    }
+    chain_.reset();
+    AddModeToStateIds(first_node_index, root.scan_mode);
   }
 
   void AddModeToStateIds(size_t first_node_index, ScanMode mode) {
@@ -157,14 +193,18 @@ class PhysicalPlanner {
     OperatorStreams streams{.is_append_order = IsAppendOrder(node)};
     for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
     AddIdleInputOperators(node, streams);
-    if (!IsSerialOperator(node)) return streams;
+    if (node.is_chained) streams.chain = &chain_.value();
+    if (IsSerialOperator(node)) AddScanStreams(node, streams);
+    return streams;
+  }
+
+  void AddScanStreams(const ReplacedNode& node, OperatorStreams& streams) {
     for (const LogicalNode* scan : CollectScans(*node.logical)) {
       const StreamView view = PlanScan(*scan, node, true);
       const int table_index = std::get<ScanNode>(scan->operation).table->table_index;
       streams.watermarks_by_table[table_index] = {view.stream.node_index, SourceStep::kWatermarkOutput};
       if (node.mode == ExecutionMode::kReferenceSubtree) streams.inputs.push_back({builder_.Materialize(view)});
     }
-    return streams;
   }
 
   // Replaces the streams of each skippable producer of `node` by the output of one operator.
@@ -229,7 +269,7 @@ class PhysicalPlanner {
     // These checks follow the grouping, because they would give the aggregate its own streams.
     const auto union_checks = views.size() > 1 ? ListIdentityCalcChecks(source) : std::vector<ExpressionPtr>();
     for (StreamView& branch : views) branch.checks.resize(branch.checks.size() - union_checks.size());
-    const bool is_hoisted = views.size() == 1 && !node.needs_reordering;
+    const bool is_hoisted = views.size() == 1 && !node.needs_reordering && !node.is_chained;
     const StreamView view = is_hoisted ? views.front() : CreateStreamView({}, source.signature, source.logical->schema);
     AggregateSettings settings = AggregateSettings::Draw(options_.seed);
     settings.checkpoint_interval_ms = options_.checkpoint_interval_ms;
@@ -238,7 +278,7 @@ class PhysicalPlanner {
     const AggregateInput input{.streams = streams.inputs.front(),
                                .has_order_keys = source.output.HasOrderKeys(),
                                .signature = view.signature,
-                               .needs_reordering = node.needs_reordering,
+                               .needs_reordering = node.needs_reordering || node.is_chained,
                                .signature_scheme = options_.signature_scheme,
                                .settings = settings};
 
@@ -250,7 +290,7 @@ class PhysicalPlanner {
     group->requests.push_back({node.logical,
                                view.filter,
                                view.projections,
-                               node.signature,
+                               node.is_chained ? GetOperatorIdentity(node) : node.signature,
                                {shared.query_indexes.begin(), shared.query_indexes.end()},
                                node.needs_ordered_output});
     group->operators.push_back(&shared);
@@ -293,6 +333,7 @@ class PhysicalPlanner {
       if (ranks_results_) stream = AddResultRanks(*node.logical, stream, builder_);
       return CreateStreamView(stream, node.signature, node.logical->schema);
     };
+    if (node.is_inside_chain) return {create_view(PlanOperator(node, chain_.value().query_indexes()))};
     const StreamId output = operators_.at({GetOperatorIdentity(node), node.scan_mode}).output;
     if (const auto unordered = unordered_nodes_.find(node.logical.get()); unordered != unordered_nodes_.end()) {
       return {create_view(AddOrderingOperator(*node.logical, output, unordered->second, node.scan_mode, plan_.nodes))};
@@ -371,6 +412,7 @@ class PhysicalPlanner {
 
   // Of the operator that is being planned.
   std::string operator_identity_;
+  std::optional<ChainPlanner> chain_;
   std::vector<ScanWatermark> operator_scans_;  // SourceStep::scans.
   std::vector<WatermarkNode> watermark_nodes_;
   std::vector<const ReplacedNode*> producers_;  // The scans and stateful nodes next below it that have been planned.

@@ -76,7 +76,9 @@ enum class Distribution {
 struct OperatorInput {
   // Their rows are united. They have equal column types; the input's watermark is the minimum of theirs.
   std::vector<StreamId> streams;
-  std::vector<int> key_columns;  // For kHash: at least one, with the same types in every input.
+  // For kHash, with the same types in every input. If a later input than the first has none, every instance receives
+  // each of its rows at least once.
+  std::vector<int> key_columns;
   // Whether Process needs rows by ascending order key, and for equal keys in the order of `streams`. The streams must
   // then have order keys. Otherwise rows arrive in any order, with whichever order columns they have.
   // For kLocal the order holds only within each batch.
@@ -156,6 +158,8 @@ struct PlannerOptions {
   std::vector<int> partition_counts;        // By table index, or empty if they are not known yet.
   std::set<uint32_t> separate_scopes;       // The queries of each of these scopes have a ScanMode of their own.
   std::set<int> skippable_tables;           // See ListSkippableTables.
+  // A query with a lower QueryStart::checkpoint_id is from a release without chains, and keeps its serial operators.
+  uint64_t first_chained_start_id = 0;
 };
 
 // The same job and options give the same plan on every node.

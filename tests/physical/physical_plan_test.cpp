@@ -146,7 +146,8 @@ TEST(PhysicalPlanTest, AnAddedQuerySharesOperatorsButNotAccumulatorsWithAnOlderO
 
 // Checkpoints store these keys. A failure calls for a new kFingerprintVersion and a migration, not for a new value.
 TEST(PhysicalPlanTest, StateKeysAreStable) {
-  const auto hash_keys = [](const PlannerOptions& options) {
+  const auto hash_keys = [](PlannerOptions options) {
+    options.first_chained_start_id = 1;
     const PhysicalPlan plan =
         PlanQueries({MakeTopN("sums", "v"), std::string(kIntervalJoin),
                      MakeAggregate("first_rows", "SUM(x * 2)", "HOP"), MakeAggregate("mixed", "SUM(x)", "SESSION")},
@@ -177,10 +178,19 @@ TEST(PhysicalPlanTest, KeepsCascadesAndJoinsNative) {
   }
 }
 
-TEST(PhysicalPlanTest, FallsBackWhereTheExactWatermarkSequenceMatters) {
-  EXPECT_THAT(GetReport(MakeAggregate("derived", "MAX(x)", "SESSION")).fallback_reason, HasSubstr("SESSION"));
-  EXPECT_THAT(GetReport(MakeAggregate("mixed", "SUM(x)")).fallback_reason, HasSubstr("UNION ALL"));
-  const PhysicalPlan plan = PlanQueries({MakeAggregate("mixed", "SUM(x)")});
+TEST(PhysicalPlanTest, ChainsOperatorsWhereTheExactWatermarkSequenceMatters) {
+  for (const std::string& query : {MakeAggregate("derived", "MAX(x)", "SESSION"), MakeAggregate("mixed", "SUM(x)")}) {
+    const PhysicalPlan plan = PlanQueries({query});
+    EXPECT_TRUE(plan.query_reports[0].is_native) << query;
+    EXPECT_EQ(CollectSteps<OperatorStep>(plan).back().distribution, Distribution::kHash) << query;
+  }
+}
+
+TEST(PhysicalPlanTest, QueriesOfEarlierReleasesKeepTheirFallback) {
+  const PlannerOptions options{.first_chained_start_id = 1};
+  EXPECT_THAT(PlanQueries({MakeAggregate("derived", "MAX(x)", "SESSION")}, options).query_reports[0].fallback_reason,
+              HasSubstr("SESSION"));
+  const PhysicalPlan plan = PlanQueries({MakeAggregate("mixed", "SUM(x)")}, options);
   const auto steps = CollectSteps<OperatorStep>(plan);
   ASSERT_THAT(steps, SizeIs(1));
   EXPECT_EQ(steps[0].distribution, Distribution::kSingle);
@@ -190,7 +200,8 @@ TEST(PhysicalPlanTest, FallsBackWhereTheExactWatermarkSequenceMatters) {
 TEST(PhysicalPlanTest, ReportsAReferenceSubtreeOfNativeJoins) {
   const PhysicalPlan plan =
       PlanQueries({"SELECT l.k, b.x FROM (SELECT a.k, a.ts FROM a JOIN b ON a.k = b.k AND a.ts = b.ts) l "
-                   "JOIN b ON l.k = b.k AND l.ts = b.ts"});
+                   "JOIN b ON l.k = b.k AND l.ts = b.ts"},
+                  {.first_chained_start_id = 1});
   EXPECT_THAT(ExplainPlan(plan), HasSubstr("reference, because an interval or temporal join over derived rows"));
   EXPECT_FALSE(plan.query_reports[0].is_native);
   EXPECT_FALSE(plan.query_reports[0].has_reference_operators);

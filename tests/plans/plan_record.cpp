@@ -18,7 +18,8 @@ PhysicalPlan PlanJobSpec(const proto::JobSpec& spec) {
 void SetVersion1Hashes(const PhysicalPlan& plan, proto::PlanIdentity& identity) {
   const PlannerOptions options{.reference_fraction = plan.options.reference_fraction,
                                .signature_scheme = &kVersion1Scheme,
-                               .keeps_reference_sessions = true};
+                               .keeps_reference_sessions = true,
+                               .first_chained_start_id = plan.options.first_chained_start_id};
   const Version1Plan version1_plan = CompileVersion1Plan(plan.logical_plan, /*reduces_constants=*/true);
   const PhysicalPlan old_plan = CreatePhysicalPlan(version1_plan.plan, plan.connectors, options);
   identity.clear_version1_state_id_hashes();

@@ -72,7 +72,8 @@ std::set<std::string> CollectStateIds(const PhysicalPlan& plan) {
 std::string FindResumeDifference(proto::Manifest manifest) {
   try {
     PhysicalPlan plan = PlanJobSpec(manifest.spec());
-    if (MigrateIdentity(plan, manifest)) plan = PlanJobSpec(manifest.spec());
+    MigrateIdentity(plan, manifest);
+    plan = PlanJobSpec(manifest.spec());
     // The rest applies to the plan that a node loads after the conversion.
     const std::string explanation = ExplainPlan(plan);
     StorePlan(plan.compiled_plan, *manifest.mutable_spec());

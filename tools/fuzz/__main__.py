@@ -16,6 +16,7 @@ from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
 
+from .chain_jobs import generate_chain_job
 from .declared_stops import find_declared_reason
 from .engines import PROJECT_ROOT, run_reference
 from .idle_jobs import generate_idle_job
@@ -95,7 +96,9 @@ def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
 def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
     counts: Counter[str] = Counter()
     uses_append_order = arguments.order == "append" if arguments.order else seed % 2 == 1
-    if arguments.idle_tables:
+    if arguments.chains:
+        job = generate_chain_job(seed, uses_append_order)
+    elif arguments.idle_tables:
         job = generate_idle_job(
             seed, has_overrides=arguments.link != "simulation", is_for_flink=arguments.link == "flink"
         )
@@ -137,6 +140,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--operator", help="keep only the queries with an operator that matches this regular expression"
     )
+    parser.add_argument("--chains", action="store_true", help="draw long chains of keyed operators")
     parser.add_argument(
         "--idle-tables", action="store_true", help="draw chains of operators over tables that become idle"
     )

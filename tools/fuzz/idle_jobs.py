@@ -1,7 +1,6 @@
 """Generates jobs in which wholly idle tables meet above other stateful operators."""
 
 import json
-from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from random import Random
 
@@ -44,18 +43,29 @@ def generate_table(random: Random, name: str, has_overrides: bool, ends_while_ac
     return Table(name, definition, "jsonl", (tuple(entries),))
 
 
-@dataclass
-class QueryBuilder:
-    """Each method adds views and returns the name of the last. A stream has k, n and the time attribute ts."""
+class ViewList:
+    """The views of one query. A stream has k, n and the time attribute ts."""
 
-    random: Random
-    is_for_flink: bool
-    sink_name: str
-    steps: list[tuple[str, str]] = field(default_factory=list)
+    def __init__(self, sink_name: str) -> None:
+        self.sink_name = sink_name
+        self.steps: list[tuple[str, str]] = []
 
     def add_view(self, select: str) -> str:
         self.steps.append((f"{self.sink_name}_{len(self.steps)}", select))
         return self.steps[-1][0]
+
+    def create_query(self, table_names: frozenset[str], operators: frozenset[str]) -> Query:
+        outputs = Output("k", "k", "INT"), Output("n", "n", "BIGINT"), Output("t", "CAST(ts AS STRING)", "STRING")
+        return Query(self.sink_name, tuple(self.steps), True, outputs, table_names, operators, frozenset(), 0, 0)
+
+
+class QueryBuilder(ViewList):
+    """Each method adds views and returns the name of the last."""
+
+    def __init__(self, random: Random, is_for_flink: bool, sink_name: str) -> None:
+        super().__init__(sink_name)
+        self.random = random
+        self.is_for_flink = is_for_flink
 
     def add_windows(self, tables: list[str], window: str, size: int, aggregates: bool = True) -> str:
         source = window.format(self.add_stream(tables), size)
@@ -114,9 +124,6 @@ def generate_idle_job(seed: int, has_overrides: bool, is_for_flink: bool) -> Job
         builder = QueryBuilder(random, is_for_flink, f"sink{index}")
         names = random.sample(TABLE_NAMES * (1 if is_for_flink else 2), random.choice((2, 2, 3)))
         builder.add_stream(names) if random.random() < 0.4 else builder.add_unary_operator(names)
-        outputs = Output("k", "k", "INT"), Output("n", "n", "BIGINT"), Output("t", "CAST(ts AS STRING)", "STRING")
-        operators = frozenset({IDLE_TABLES, DERIVED_STREAM})
-        steps = tuple(builder.steps)
-        queries.append(Query(builder.sink_name, steps, True, outputs, frozenset(names), operators, frozenset(), 0, 0))
+        queries.append(builder.create_query(frozenset(names), frozenset({IDLE_TABLES, DERIVED_STREAM})))
     tables = tuple(generate_table(random, name, has_overrides, is_for_flink) for name in TABLE_NAMES)
     return Job(seed, "UTC", tables, tuple(queries), (("pipeline.auto-watermark-interval", f"{TICK_MS} ms"),))

@@ -8,6 +8,7 @@ from random import Random
 from typing import Any, Protocol
 
 from .audit import find_audit_difference
+from .chain_jobs import INTERVAL_JOIN_AFTER_OUTER_JOIN
 from .declared_stops import find_declared_reason
 from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, classify_exit, run_lockstep, run_process, run_reference
 from .generator import generate_job
@@ -17,7 +18,7 @@ from .queries import ATTACHED_SESSION
 from .relations import DERIVED_STREAM
 
 # Only queries with one of these may need a reference operator.
-FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "ROLLUP or CUBE"})
+FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "ROLLUP or CUBE", INTERVAL_JOIN_AFTER_OUTER_JOIN})
 # Flink does not fail with this if its optimizer has removed or restructured the aggregate.
 NULL_EVENT_TIME_MESSAGE = "the event time of a row in a window aggregate is NULL"
 # Parts of Flink's message where it fails and Lockstep, as documented, does not.

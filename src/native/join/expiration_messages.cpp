@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "native/row_store.h"
+#include "native/sort_key.h"
 
 namespace lockstep {
 namespace {
@@ -60,9 +61,17 @@ std::string MakeRowId(int64_t eviction_time, const OrderKey& input_order_key, ui
 
 int64_t GetRowIdEvictionTime(std::string_view row_id) { return ByteReader(row_id).Read<int64_t>(); }
 
-void StampUnorderedResults(Batch& rows, ColumnPtr output_watermarks) {
+std::string EncodePaddingSortKey(int64_t timer_time, size_t side, std::string_view key, int64_t expiry_time) {
+  std::string sort_key;
+  AppendSortKeyInteger(timer_time, sort_key);
+  (sort_key += static_cast<char>(side)) += key;
+  AppendSortKeyInteger(expiry_time, sort_key);
+  return sort_key;
+}
+
+void StampUnorderedResults(Batch& rows, ColumnPtr output_watermarks, int64_t position) {
   rows.order = {std::move(output_watermarks), MakeBigIntColumn(std::vector<int64_t>(rows.row_count, -1)),
-                MakeBigIntColumn(std::vector<int64_t>(rows.row_count))};
+                MakeBigIntColumn(std::vector(rows.row_count, position))};
 }
 
 }  // namespace lockstep

@@ -67,7 +67,13 @@ Batch AttachMessages(Batch rows, std::span<const int64_t> watermarks, std::span<
 std::string MakeRowId(int64_t eviction_time, const OrderKey& input_order_key, uint64_t number);
 int64_t GetRowIdEvictionTime(std::string_view row_id);
 
+// In a chain, these sort keys order the results of one input row, whether a shard or the resolver emits them.
+enum class ResultPhase : char { kDeferredPair, kPair, kDeferredPadding, kPadding };
+
+// The same for the padded rows of one watermark.
+std::string EncodePaddingSortKey(int64_t timer_time, size_t side, std::string_view key, int64_t expiry_time);
+
 // Gives results the order columns of a serial operator's output. Only the watermarks have a meaning; they must ascend.
-void StampUnorderedResults(Batch& rows, ColumnPtr output_watermarks);
+void StampUnorderedResults(Batch& rows, ColumnPtr output_watermarks, int64_t position = 0);
 
 }  // namespace lockstep

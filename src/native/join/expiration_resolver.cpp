@@ -7,6 +7,7 @@
 #include "native/join/sharded_interval_join.h"
 #include "native/join/version1_join_state.h"
 #include "native/serial_operator.h"
+#include "native/sort_key.h"
 
 namespace lockstep {
 namespace {
@@ -32,7 +33,7 @@ struct DeferredRows {
 
 // Replays the changes of `expiration` in canonical order. As a serial computation it only records the watermarks, and
 // it passes each once all shards have reported the rows before it.
-class ExpirationResolver final : public SerialComputation {
+class ExpirationResolver : public SerialComputation {
  public:
   explicit ExpirationResolver(const IntervalJoinProgram& program) : program_(program) {}
 
@@ -96,8 +97,7 @@ class ExpirationResolver final : public SerialComputation {
     for (const Batch& rows : std::exchange(paddings_, {})) EmitDuePaddings(rows, passed_watermarks, output);
     if (passed_watermarks.size() == 1) return;
     ApplyEvictingRows({watermark_, OrderKey{}});
-    while (!matched_row_ids_.empty() && matched_row_ids_.begin()->first <= watermark_)
-      matched_row_ids_.erase(matched_row_ids_.begin());
+    RemoveEvictedRowIds();
   }
 
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
@@ -129,7 +129,7 @@ class ExpirationResolver final : public SerialComputation {
     return {.state_bytes = messages_.size() * sizeof(ReceivedMessage) + next_watermarks_.size() * sizeof(int64_t)};
   }
 
- private:
+ protected:
   // (eviction time, side, key). A key's deferred rows all have the eviction time of its current timer.
   using DeferredKey = std::tuple<int64_t, uint8_t, std::string>;
 
@@ -149,6 +149,11 @@ class ExpirationResolver final : public SerialComputation {
       first_column += side.stored_indexes.size();
     }
     return max_time;
+  }
+
+  void RemoveEvictedRowIds() {
+    while (!matched_row_ids_.empty() && matched_row_ids_.begin()->first <= watermark_)
+      matched_row_ids_.erase(matched_row_ids_.begin());
   }
 
   void AddEvictions(ExpirationMessage message) {
@@ -186,7 +191,7 @@ class ExpirationResolver final : public SerialComputation {
   }
 
   void ApplyMessages(std::vector<ReceivedMessage> messages, OperatorOutput& output) {
-    std::ranges::sort(messages, {}, [](const ReceivedMessage& message) {
+    std::ranges::stable_sort(messages, {}, [](const ReceivedMessage& message) {
       return std::tuple(message.order_key, message.side, message.kind);
     });
     for (ReceivedMessage& message : messages) {
@@ -231,7 +236,9 @@ class ExpirationResolver final : public SerialComputation {
 
   void EmitDeferredPaddings(DeferredRows& deferred, OperatorOutput& output) {
     for (const ReceivedMessage& padding : std::exchange(deferred.paddings, {})) {
-      if (!HasMatched(padding)) EmitRows(padding.row, {&watermark_, 1}, output);
+      if (HasMatched(padding)) continue;
+      EmitRows(padding.row, {&watermark_, 1}, output,
+               EncodePaddingSortKey(padding.eviction_time, 1 - padding.side, padding.key, padding.expiry_time));
     }
   }
 
@@ -259,9 +266,12 @@ class ExpirationResolver final : public SerialComputation {
       paddings_.push_back(later_rows.size() == rows.row_count ? rows : TakeRows(rows, later_rows));
   }
 
-  void EmitRows(Batch rows, std::span<const int64_t> watermarks, OperatorOutput& output) const {
+  // In a chain, `rows` is one row.
+  void EmitRows(Batch rows, std::span<const int64_t> watermarks, OperatorOutput& output,
+                const std::string& sort_key = {}) const {
     rows.columns.resize(rows.columns.size() - 2);
-    StampUnorderedResults(rows, program_.ToOutputWatermarks(watermarks));
+    StampUnorderedResults(rows, program_.ToOutputWatermarks(watermarks), call_index_.value_or(0));
+    if (call_index_) rows.order.sort_keys = MakeSortKeyColumn({&sort_key, 1});
     output.Emit(0, std::move(rows));
   }
 
@@ -314,6 +324,51 @@ class ExpirationResolver final : public SerialComputation {
   EvictingRowQueue evicting_rows_;
   std::array<TimeSet, 2> timer_times_;
   std::vector<Batch> paddings_;
+
+  std::optional<int64_t> call_index_;  // Only in a chain.
+};
+
+// Receives messages and watermarks in canonical order, so nothing waits.
+class ChainedResolver final : public ExpirationResolver {
+ public:
+  explicit ChainedResolver(std::shared_ptr<const IntervalJoinProgram> program)
+      : ExpirationResolver(*program), owned_program_(std::move(program)) {
+    call_index_ = 0;
+  }
+
+  size_t ProcessRow(size_t /*input_index*/, const Batch& input, uint32_t row, OperatorOutput& output) override {
+    ApplyRestoredMessages(output);
+    ReceivedMessage message{DecodeExpirationMessage(GetMessage(input, row))};
+    if (message.kind < MessageKind::kProbe) message.row = CopyRows(input.columns, {&row, 1});
+    if (message.kind == MessageKind::kEvictions) {
+      AddEvictions(std::move(message));
+    } else if (message.kind != MessageKind::kPadding) {
+      ApplyMessage(std::move(message), output);
+    } else if (!HasMatched(message)) {
+      EmitRows(message.row, {&watermark_, 1}, output);
+    }
+    ++*call_index_;
+    return 1;
+  }
+
+  size_t ProcessWatermark(int /*table_index*/, int64_t /*watermark*/, int64_t min_watermark,
+                          OperatorOutput& output) override {
+    ApplyRestoredMessages(output);
+    RaiseWatermark(min_watermark, output);
+    RemoveEvictedRowIds();
+    ++*call_index_;
+    return 0;
+  }
+
+  void FinishSteps(OperatorOutput& /*output*/) override { call_index_ = 0; }
+
+ private:
+  // They are deferred paddings, and emit nothing.
+  void ApplyRestoredMessages(OperatorOutput& output) {
+    while (!messages_.empty()) ApplyMessages(std::move(messages_.extract(messages_.begin()).mapped()), output);
+  }
+
+  std::shared_ptr<const IntervalJoinProgram> owned_program_;
 };
 
 class ResolverOperator final : public Operator {
@@ -360,6 +415,10 @@ class ResolverOperator final : public Operator {
 std::unique_ptr<Operator> CreateExpirationResolver(std::shared_ptr<const IntervalJoinProgram> program,
                                                    const std::map<int, int>& partition_counts) {
   return std::make_unique<ResolverOperator>(std::move(program), partition_counts);
+}
+
+std::unique_ptr<SerialComputation> CreateChainedResolver(std::shared_ptr<const IntervalJoinProgram> program) {
+  return std::make_unique<ChainedResolver>(std::move(program));
 }
 
 std::optional<StateBlock> ConvertBlockForResolver(const StateBlock& block) {

@@ -260,7 +260,10 @@ void IntervalJoinCore::PadEvictedRowsInOrder(int64_t result_watermark) {
     }
   }
   std::ranges::sort(due_rows);
-  for (const DueRow& due : due_rows) AddPair(due.side, due.row, kNoRow, result_watermark);
+  for (const DueRow& due : due_rows) {
+    if (options_.announce_padding) options_.announce_padding(due.timer_time, due.side, due.key, due.time);
+    AddPair(due.side, due.row, kNoRow, result_watermark);
+  }
 }
 
 bool IntervalJoinCore::IsResult(uint32_t left_row, uint32_t right_row, bool is_match) {

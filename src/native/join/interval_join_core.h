@@ -44,6 +44,8 @@ class IntervalJoinCore {
     // The runtime can spill the state by key group, which is cheaper unless a few keys have most rows.
     bool is_divisible = false;
     std::shared_ptr<PageAllocator> pages;
+    // Optional, with `keeps_order`. It is called before a timer's padded row is listed, and may call SetStep.
+    std::function<void(int64_t timer_time, size_t side, std::string_view key, int64_t row_time)> announce_padding;
   };
 
   // An input row that is taking effect. It is valid until the next AddRow or FinishSteps.

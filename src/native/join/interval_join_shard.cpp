@@ -4,6 +4,7 @@
 #include "native/join/interval_join_core.h"
 #include "native/join/pending_join_rows.h"
 #include "native/join/sharded_interval_join.h"
+#include "native/sort_key.h"
 
 namespace lockstep {
 namespace {
@@ -57,7 +58,11 @@ class IntervalJoinShard final : public Operator {
         sides_(program_->sides),
         options_(options),
         core_(*program_,
-              {.shares_strings = options.timer_side.has_value(), .is_divisible = options.is_divisible, .pages = pages},
+              {.keeps_order = options.keeps_order,
+               .shares_strings = options.timer_side.has_value(),
+               .is_divisible = options.is_divisible,
+               .pages = pages,
+               .announce_padding = std::bind_front(&IntervalJoinShard::LabelPadding, this)},
               [this](const JoinResults& results) { EmitResults(results); }),
         inputs_{PendingJoinRows(sides_[kLeftSide], *pages), PendingJoinRows(sides_[kRightSide], *pages)},
         bounds_{ExpirationBounds(sides_[kLeftSide]), ExpirationBounds(sides_[kRightSide])} {}
@@ -118,6 +123,42 @@ class IntervalJoinShard final : public Operator {
   }
 
  private:
+  friend class ChainedIntervalJoinShard;
+
+  // What CreateJoinStage needs to rank a result or a message.
+  struct Label {
+    int64_t call_index = 0;
+    std::string sort_key;
+  };
+
+  Label CreateLabel(ResultPhase phase) const { return {call_index_, {static_cast<char>(phase)}}; }
+
+  // The step of a result is its call index, or else the complement of an index into `padding_labels_`.
+  void LabelPadding(int64_t timer_time, size_t side, std::string_view key, int64_t row_time) {
+    core_.SetStep(~std::ssize(padding_labels_));
+    padding_labels_.push_back(
+        {call_index_, EncodePaddingSortKey(timer_time, side, key, sides_[side].GetExpiryTime(row_time))});
+  }
+
+  Label GetLabel(const JoinResults& results, size_t index) const {
+    if (results.steps[index] < 0) return padding_labels_[~results.steps[index]];
+    const bool is_pair = results.rows[kLeftSide][index] != kNoRow && results.rows[kRightSide][index] != kNoRow;
+    return {results.steps[index], {static_cast<char>(is_pair ? ResultPhase::kPair : ResultPhase::kPadding)}};
+  }
+
+  void AttachLabels(Batch& rows, const auto& get_label) const {
+    if (!options_.is_chained) return;
+    std::vector<int64_t> call_indexes(rows.row_count);
+    std::vector<std::string> sort_keys;
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      Label label = get_label(row);
+      call_indexes[row] = label.call_index;
+      if (options_.keeps_order) sort_keys.push_back(std::move(label.sort_key));
+    }
+    rows.order.positions = MakeBigIntColumn(call_indexes);
+    if (options_.keeps_order) rows.order.sort_keys = MakeSortKeyColumn(sort_keys);
+  }
+
   bool HasPendingRows() const { return !inputs_[kLeftSide].IsEmpty() || !inputs_[kRightSide].IsEmpty(); }
 
   size_t GetNextSide() const {
@@ -153,17 +194,19 @@ class IntervalJoinShard final : public Operator {
       PendingJoinRows& input = inputs_[side];
       if (input.rank().watermark > max_watermark) break;
       if (input.rank().watermark > core_.watermark()) RaiseWatermark(input.rank().watermark);
-      ProcessRow(core_.AddRow(side, input.batch(), input.row()), input.rank().order_key);
+      const ArrivingRow row = core_.AddRow(side, input.batch(), input.row());
+      const OrderKey& order_key = input.rank().order_key;
+      if (row.is_late) [[unlikely]] {
+        LOCKSTEP_CHECK(options_.timer_side != side, "a row of a timer is late at watermark {}", core_.watermark());
+        late_partition_ids_.push_back(order_key.partition_id);
+        late_positions_.push_back(order_key.position);
+      }
+      ProcessRow(row, order_key);
       input.RemoveRow();
     }
   }
 
   void ProcessRow(const ArrivingRow& row, const OrderKey& order_key) {
-    if (row.is_late) [[unlikely]] {
-      LOCKSTEP_CHECK(options_.timer_side != row.side, "a row of a timer is late at watermark {}", core_.watermark());
-      late_partition_ids_.push_back(order_key.partition_id);
-      late_positions_.push_back(order_key.position);
-    }
     ExpirationBounds& bounds = bounds_[1 - row.side];
     const int64_t expired_time = core_.expired_time(1 - row.side);
     const ExpirationBounds::Outcome outcome = bounds.ClassifyRow(row.last_match_time, expired_time);
@@ -171,14 +214,23 @@ class IntervalJoinShard final : public Operator {
       const RowTimeList& partners = core_.GetPartners(row);
       const bool is_reported =
           !partners.IsEmpty() && partners.GetFirstTime() <= expired_time && MatchDeferredPartners(row, order_key);
-      if (bounds.RecordEviction(expired_time) && !is_reported)
-        evictions_.evicting_rows.push_back({core_.watermark(), row.side, order_key});
+      if (bounds.RecordEviction(expired_time) && !is_reported) ReportEvictingRow(row, order_key);
       core_.MatchRow(row);
     } else if (outcome == ExpirationBounds::Outcome::kUnknown) {
       bounds.RecordUnknownOutcome(row.last_match_time);
       DeferToResolver(row, order_key, kMaxWatermark);
     }
     core_.FinishRow(row);
+  }
+
+  // In a chain, only a message of its own has the row's rank.
+  void ReportEvictingRow(const ArrivingRow& row, const OrderKey& order_key) {
+    if (!options_.is_chained) return evictions_.evicting_rows.push_back({core_.watermark(), row.side, order_key});
+    AddMessage({kNoRow, kNoRow}, core_.watermark(),
+               EncodeExpirationMessage({.kind = MessageKind::kProbe,
+                                        .side = static_cast<uint8_t>(row.side),
+                                        .last_match_time = row.last_match_time}),
+               CreateLabel(ResultPhase::kDeferredPadding));
   }
 
   // The deferred partners are the earliest. Returns whether there were any.
@@ -217,7 +269,12 @@ class IntervalJoinShard final : public Operator {
       std::array<uint32_t, 2> rows = {own_row, partner};
       if (row.side == kRightSide) std::swap(rows[kLeftSide], rows[kRightSide]);
       for (const size_t side : {kLeftSide, kRightSide}) message.row_ids[side] = FindOrAssignId(side, rows[side], probe);
-      AddMessage(rows, core_.watermark(), EncodeExpirationMessage(message));
+      Label label = CreateLabel(ResultPhase::kDeferredPair);
+      if (options_.keeps_order) {
+        AppendSortKeyInteger(time, label.sort_key);
+        AppendSortKeyInteger(static_cast<int64_t>(cache.GetSequenceNumber(partner)), label.sort_key);
+      }
+      AddMessage(rows, core_.watermark(), EncodeExpirationMessage(message), std::move(label));
     };
     partners.VisitRowsBackward(expired_time, [&](int64_t time, uint32_t partner) {
       if (cache.HasFlag(partner, RowCache::kDeferred)) return false;
@@ -233,7 +290,8 @@ class IntervalJoinShard final : public Operator {
           row.first_match_time, std::min(row.last_match_time, max_time),
           [&](int64_t time, uint32_t partner) { send_partner(MessageKind::kPair, row.row, time, partner); });
     }
-    AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(probe));
+    AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(probe),
+               CreateLabel(ResultPhase::kDeferredPadding));
   }
 
   // The padding of a row with an id goes through the resolver.
@@ -242,27 +300,30 @@ class IntervalJoinShard final : public Operator {
     RowCache& cache = core_.cache(side);
     if (cache.GetRowId(row).empty()) {
       const uint64_t number = uint64_t{row} << 2 | side << 1 | probe.side;
-      cache.SetRowId(row, MakeRowId(cache.GetEvictionTime(row), probe.order_key, number));
+      cache.SetRowId(row, MakeRowId(cache.GetEvictionTime(row), probe.order_key, number).append(rank_));
     }
     return std::string(cache.GetRowId(row));
   }
 
-  void AddMessage(std::array<uint32_t, 2> rows, int64_t watermark, std::string message) {
+  void AddMessage(std::array<uint32_t, 2> rows, int64_t watermark, std::string message, Label label) {
     for (const size_t side : {kLeftSide, kRightSide}) message_rows_[side].push_back(rows[side]);
     message_watermarks_.push_back(watermark);
+    message_labels_.push_back(std::move(label));
     messages_.push_back(std::move(message));
   }
 
   // Returns whether the result is a padded row that the resolver must check, or stamp with the watermark that precedes
   // its timer.
-  bool DeferPadding(std::array<uint32_t, 2> rows, int64_t watermark) {
+  bool DeferPadding(const JoinResults& results, size_t index) {
+    const std::array rows = {results.rows[kLeftSide][index], results.rows[kRightSide][index]};
     if (rows[kLeftSide] != kNoRow && rows[kRightSide] != kNoRow) return false;
     const size_t side = rows[kLeftSide] == kNoRow ? kRightSide : kLeftSide;
     const std::string_view row_id = core_.cache(side).GetRowId(rows[side]);
-    if (row_id.empty() && !options_.needs_watermarks) return false;
+    if (row_id.empty() && (options_.is_chained || !options_.needs_watermarks)) return false;
     ExpirationMessage message;
     message.row_ids[side] = row_id;
-    AddMessage(rows, watermark, row_id.empty() ? "" : EncodeExpirationMessage(message));
+    AddMessage(rows, results.watermarks[index], row_id.empty() ? "" : EncodeExpirationMessage(message),
+               GetLabel(results, index));
     return true;
   }
 
@@ -270,8 +331,8 @@ class IntervalJoinShard final : public Operator {
     if (!sides_[kLeftSide].is_outer && !sides_[kRightSide].is_outer) return EmitFinalResults(results);
     JoinResults final_results;
     for (size_t index = 0; index < results.watermarks.size(); ++index) {
-      if (DeferPadding({results.rows[kLeftSide][index], results.rows[kRightSide][index]}, results.watermarks[index]))
-        continue;
+      if (DeferPadding(results, index)) continue;
+      final_results.steps.push_back(results.steps[index]);
       for (const size_t side : {kLeftSide, kRightSide}) final_results.rows[side].push_back(results.rows[side][index]);
       final_results.watermarks.push_back(results.watermarks[index]);
     }
@@ -281,6 +342,7 @@ class IntervalJoinShard final : public Operator {
   void EmitFinalResults(const JoinResults& results) {
     Batch batch = core_.LoadRows(results.rows);
     if (options_.needs_watermarks) StampUnorderedResults(batch, program_->ToOutputWatermarks(results.watermarks));
+    AttachLabels(batch, [&](size_t index) { return GetLabel(results, index); });
     output_->Emit(kJoinResultOutput, std::move(batch));
   }
 
@@ -295,14 +357,18 @@ class IntervalJoinShard final : public Operator {
     if (!late_positions_.empty()) ReportLateRows();
     core_.FlushPairs();
     if (!evictions_.evicting_rows.empty() || !std::ranges::all_of(evictions_.fired_timers, std::ranges::empty)) {
-      AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(evictions_));
+      // In a chain, it must precede the watermarks that fired the timers.
+      AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(evictions_), {.call_index = 0});
       evictions_ = {MessageKind::kEvictions};
     }
     if (!messages_.empty()) {
-      output_->Emit(kJoinMessageOutput,
-                    AttachMessages(core_.LoadRows(std::exchange(message_rows_, {})),
-                                   std::exchange(message_watermarks_, {}), std::exchange(messages_, {})));
+      Batch batch = AttachMessages(core_.LoadRows(std::exchange(message_rows_, {})),
+                                   std::exchange(message_watermarks_, {}), std::exchange(messages_, {}));
+      AttachLabels(batch, [&](size_t index) { return std::move(message_labels_[index]); });
+      message_labels_.clear();
+      output_->Emit(kJoinMessageOutput, std::move(batch));
     }
+    padding_labels_.clear();
     core_.FinishSteps();
   }
 
@@ -322,6 +388,67 @@ class IntervalJoinShard final : public Operator {
   std::vector<std::string> messages_;
   std::vector<int64_t> late_partition_ids_;
   std::vector<int64_t> late_positions_;
+  std::vector<Label> message_labels_;
+  std::vector<Label> padding_labels_;
+  int64_t call_index_ = -1;  // In a chain, like the rank of the input row.
+  std::string_view rank_;
+};
+
+class ChainedIntervalJoinShard final : public SerialComputation {
+ public:
+  ChainedIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, bool keeps_order,
+                           const std::shared_ptr<PageAllocator>& pages)
+      : shard_(std::move(program), {.is_divisible = true, .is_chained = true, .keeps_order = keeps_order}, pages),
+        core_(shard_.core_) {}
+
+  size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
+    const size_t old_pair_count = StartCall(output);
+    const ArrivingRow arriving = core_.AddRow(side, input, row);
+    if (arriving.is_late) output.ReportLateRows(kJoinResultOutput, input, {&row, 1}, Lateness::kPartial);
+    shard_.rank_ = input.order.sort_keys->data<StringRef>()[row].view();
+    shard_.ProcessRow(arriving, {});
+    return core_.listed_pair_count() - old_pair_count;
+  }
+
+  size_t ProcessWatermark(int /*table_index*/, int64_t /*watermark*/, int64_t min_watermark,
+                          OperatorOutput& output) override {
+    const size_t old_pair_count = StartCall(output);
+    const int64_t old_watermark = core_.watermark();
+    shard_.RaiseWatermark(min_watermark);
+    core_.PadEvictedRows(SIZE_MAX, old_watermark);
+    return core_.listed_pair_count() - old_pair_count;
+  }
+
+  void FinishSteps(OperatorOutput& output) override {
+    shard_.output_ = &output;
+    shard_.FinishCall();
+    shard_.call_index_ = -1;
+  }
+
+  int64_t GetOutputWatermark() const override { return shard_.program_->ToOutputWatermark(core_.watermark()); }
+  MarkerBound FindMarkerBound() override { return {.limit = core_.FindMarkerLimit(GetOutputWatermark())}; }
+
+  void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
+    core_.Snapshot(header_prefix, block_ids, writer);
+  }
+
+  void Restore(ByteReader& header, const Batch& rows) override {
+    const char tag = header.Read<char>();
+    core_.Restore(tag, header, rows);
+  }
+
+  OperatorMetrics GetMetrics() const override { return core_.GetMetrics(); }
+
+ private:
+  // Returns the number of pairs so far.
+  size_t StartCall(OperatorOutput& output) {
+    shard_.output_ = &output;
+    core_.SetStep(++shard_.call_index_);
+    return core_.listed_pair_count();
+  }
+
+  IntervalJoinShard shard_;
+  IntervalJoinCore& core_;
 };
 
 }  // namespace
@@ -330,6 +457,12 @@ std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const Interval
                                                   JoinShardOptions options,
                                                   const std::shared_ptr<PageAllocator>& pages) {
   return std::make_unique<IntervalJoinShard>(std::move(program), options, pages);
+}
+
+std::unique_ptr<SerialComputation> CreateChainedIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
+                                                                  bool keeps_order,
+                                                                  const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<ChainedIntervalJoinShard>(std::move(program), keeps_order, pages);
 }
 
 std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, std::optional<size_t> timer_side,

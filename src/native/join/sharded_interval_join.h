@@ -6,7 +6,7 @@
 
 #include "common/buffer_manager.h"
 #include "native/join/interval_join_program.h"
-#include "native/operator.h"
+#include "native/serial_operator.h"
 
 // An interval join whose state is divided by key (journal/sharded-interval-join.md).
 //
@@ -26,6 +26,8 @@ struct JoinShardOptions {
   bool needs_watermarks = true;      // Otherwise the results have no order columns.
   std::optional<size_t> timer_side;  // Its rows come from CreateReorderingOperator, with their sort keys.
   bool is_divisible = false;  // The runtime spills the shard by key group, so it need only spill hot keys itself.
+  bool is_chained = false;    // See CreateChainedIntervalJoinShard.
+  bool keeps_order = false;   // Only in a chain.
 };
 
 // Its two inputs are ordered.
@@ -36,6 +38,13 @@ std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const Interval
 // Its inputs are the shards' kJoinMessageOutput, and the changes of watermarks as for CreateSerialOperator.
 std::unique_ptr<Operator> CreateExpirationResolver(std::shared_ptr<const IntervalJoinProgram> program,
                                                    const std::map<int, int>& partition_counts);
+
+// The same two for CreateJoinStage, which orders their input. The inputs of the shards can be any rows with distinct
+// ranks. The resolver's only input is their kJoinMessageOutput.
+std::unique_ptr<SerialComputation> CreateChainedIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
+                                                                  bool keeps_order,
+                                                                  const std::shared_ptr<PageAllocator>& pages);
+std::unique_ptr<SerialComputation> CreateChainedResolver(std::shared_ptr<const IntervalJoinProgram> program);
 
 // Both convert a block of the join's only instance in version 0.1.0, and return nothing if it is not needed.
 std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, std::optional<size_t> timer_side,

@@ -5,6 +5,7 @@
 #include "native/join/join_predicate.h"
 #include "native/key_timers.h"
 #include "native/keyed_blocks.h"
+#include "native/sort_key.h"
 #include "native/temporal_join/spilled_join_state.h"
 #include "plan/watermark_delay.h"
 
@@ -32,16 +33,25 @@ std::vector<DataType> ListTypes(const LogicalNode& node, size_t side, size_t lea
   return types;
 }
 
+// A stored left row ends with its rank in a chain, if that is needed, and its arrival number.
+std::vector<DataType> ListLeftTypes(const LogicalNode& node, bool has_ranks) {
+  std::vector<DataType> types = ListTypes(node, kLeftSide, 0, 1);
+  if (has_ranks) types.insert(types.end() - 1, DataType{TypeKind::kBytes});
+  return types;
+}
+
 // Flink has one timer for each key (section 16 of docs/flink-semantics.md). That is the least of the key's timer in the
 // VersionTable and of one timer for each of its left rows.
 class TemporalJoinComputation final : public SerialComputation {
  public:
-  TemporalJoinComputation(const LogicalNode& node, bool keeps_timer_order, const std::shared_ptr<PageAllocator>& pages)
+  TemporalJoinComputation(const LogicalNode& node, bool keeps_timer_order, bool is_shard,
+                          const std::shared_ptr<PageAllocator>& pages)
       : join_(std::get<TemporalJoinNode>(node.operation)),
         predicate_(node, join_.condition),
-        left_types_(ListTypes(node, kLeftSide, 0, 1)),
+        left_types_(ListLeftTypes(node, is_shard && keeps_timer_order)),
         right_types_(GetColumnTypes(node.inputs[kRightSide]->schema)),
         keeps_timer_order_(keeps_timer_order),
+        is_shard_(is_shard),
         has_right_watermark_delay_(HasWatermarkDelay(*node.inputs[kRightSide])),
         buffer_manager_(pages->manager()),
         left_rows_(left_types_),
@@ -87,7 +97,7 @@ class TemporalJoinComputation final : public SerialComputation {
     while (left_timers_.queue().HasDueTimer(watermark_)) left_timers_.PopTimers(pairs_[kLeftSide], due_rows_);
     const std::span stored_rows = std::span(pairs_[kLeftSide]).subspan(first_pair);
     if (!stored_rows.empty()) left_rows_.PrefetchRows(stored_rows);
-    if (keeps_timer_order_ && due_rows_.size() > 1) OrderDueRows(stored_rows);
+    if (keeps_timer_order_ && !due_rows_.empty()) OrderDueRows(stored_rows);
     for (const auto [time, slot] : due_rows_) pairs_[kRightSide].push_back(versions_.FindRow(slot, time));
     for (const auto [time, slot] : due_rows_) versions_.FireKey(slot, watermark_);
     versions_.FireDueKeys(watermark_);
@@ -110,7 +120,7 @@ class TemporalJoinComputation final : public SerialComputation {
         spilled_.GetMetrics().page_bytes != 0 ||
         buffer_manager_->GetReservedBytes(MemoryUse::kTables) > buffer_manager_->GetTableLimit() ||
         GetResidentByteSize() > buffer_manager_->GetTableLimit();
-    if (is_memory_scarce && GetResidentByteSize() > GetSpillThreshold()) SpillState();
+    if (!is_shard_ && is_memory_scarce && GetResidentByteSize() > GetSpillThreshold()) SpillState();
   }
 
   int64_t GetOutputWatermark() const override { return watermark_; }
@@ -131,7 +141,7 @@ class TemporalJoinComputation final : public SerialComputation {
     const char tag = header.Read<char>();
     if (tag == kWatermarkTag) {
       watermark_ = header.Read<int64_t>();
-      next_arrival_ = header.Read<int64_t>();
+      next_arrival_ = std::max(next_arrival_, header.Read<int64_t>());
     }
     if (tag == kSpilledTag) spilled_.Restore(header);
     if (rows.row_count == 0) return;
@@ -170,6 +180,8 @@ class TemporalJoinComputation final : public SerialComputation {
     size_t first_stored_row = 0;
     size_t next_index = 0;
   };
+
+  bool HasRanks() const { return is_shard_ && keeps_timer_order_; }
 
   size_t GetResidentByteSize() const {
     return keys_.GetByteSize() + key_positions_.capacity() * sizeof(uint32_t) + left_rows_.GetByteSize() +
@@ -211,6 +223,7 @@ class TemporalJoinComputation final : public SerialComputation {
     auto arrivals = std::make_shared<Column>(DataType{TypeKind::kBigInt}, first_row + rows.size());
     for (const uint32_t row : rows) arrivals->mutable_data<int64_t>()[row] = next_arrival_++;
     std::vector<ColumnPtr> columns = input.columns;
+    if (HasRanks()) columns.push_back(input.order.sort_keys);
     columns.push_back(std::move(arrivals));
     left_rows_.Append(columns, rows);
   }
@@ -243,6 +256,12 @@ class TemporalJoinComputation final : public SerialComputation {
     for (const KeyFiring& firing : firings_) {
       const uint32_t end = std::exchange(key_positions_[firing.slot], kNoRow);
       std::ranges::sort(std::span(ordered_rows_).first(end).last(firing.row_count), {}, &DueRow::arrival);
+      if (!HasRanks()) continue;
+      std::string sort_key;
+      AppendSortKeyInteger(firing.time, sort_key);
+      const auto* ranks = left_rows_.rows().columns.end()[-2]->data<StringRef>();
+      (sort_key += ranks[ordered_rows_[end - firing.row_count].row].view()) += '\0';
+      pair_sort_keys_.insert(pair_sort_keys_.end(), firing.row_count, sort_key);
     }
     for (size_t index = 0; index < rows.size(); ++index) {
       due_rows_[index] = {ordered_rows_[index].time, ordered_rows_[index].slot};
@@ -259,6 +278,7 @@ class TemporalJoinComputation final : public SerialComputation {
     for (std::vector<uint32_t>& rows : pairs_) rows.clear();
     pair_watermarks_.clear();
     pair_call_indexes_.clear();
+    pair_sort_keys_.clear();
   }
 
   void EmitPairRange(size_t begin, size_t end, OperatorOutput& output) const {
@@ -268,6 +288,7 @@ class TemporalJoinComputation final : public SerialComputation {
     RowPairs pairs = {copy_range(pairs_[kLeftSide]), copy_range(pairs_[kRightSide])};
     std::vector<int64_t> watermarks = copy_range(pair_watermarks_);
     std::vector<int64_t> call_indexes = copy_range(pair_call_indexes_);
+    std::vector<std::string> sort_keys = HasRanks() ? copy_range(pair_sort_keys_) : std::vector<std::string>();
     const std::vector<uint8_t> matches =
         predicate_.MatchPairs(pairs, [&](size_t side, int column, std::span<const uint32_t> rows) {
           return TakeRows(*GetStoredRows(side).columns[column], rows);
@@ -282,13 +303,17 @@ class TemporalJoinComputation final : public SerialComputation {
       for (std::vector<uint32_t>& rows : pairs) KeepElements(kept_indexes, rows);
       KeepElements(kept_indexes, watermarks);
       KeepElements(kept_indexes, call_indexes);
+      if (HasRanks())
+        std::erase_if(sort_keys, [&](const std::string& key) { return matches[&key - sort_keys.data()] == 0; });
     }
     if (watermarks.empty()) return;
     Batch batch{.row_count = watermarks.size(),
                 .order = {.watermarks = MakeBigIntColumn(watermarks), .positions = MakeBigIntColumn(call_indexes)}};
+    if (HasRanks()) batch.order.sort_keys = MakeSortKeyColumn(sort_keys);
     for (const size_t side : {kLeftSide, kRightSide}) {
       const std::vector<ColumnPtr>& columns = GetStoredRows(side).columns;
-      for (const ColumnPtr& column : std::span(columns).first(columns.size() - (side == kLeftSide ? 1 : 0)))
+      for (const ColumnPtr& column :
+           std::span(columns).first(columns.size() - (side == kLeftSide ? 1 + HasRanks() : 0)))
         batch.columns.push_back(TakeRowsOrNulls(*column, pairs[side]));
     }
     output.Emit(0, std::move(batch));
@@ -356,6 +381,7 @@ class TemporalJoinComputation final : public SerialComputation {
   std::vector<DataType> left_types_;  // With the arrival number.
   std::vector<DataType> right_types_;
   bool keeps_timer_order_;
+  bool is_shard_;
   bool has_right_watermark_delay_;
   std::shared_ptr<BufferManager> buffer_manager_;
 
@@ -375,6 +401,7 @@ class TemporalJoinComputation final : public SerialComputation {
   RowPairs pairs_;
   std::vector<int64_t> pair_watermarks_;
   std::vector<int64_t> pair_call_indexes_;
+  std::vector<std::string> pair_sort_keys_;
 
   // Reused for each watermark.
   std::vector<KeyTimers::Timer> due_rows_;
@@ -388,7 +415,12 @@ class TemporalJoinComputation final : public SerialComputation {
 
 std::unique_ptr<SerialComputation> CreateTemporalJoin(const LogicalNode& node, bool keeps_timer_order,
                                                       const std::shared_ptr<PageAllocator>& pages) {
-  return std::make_unique<TemporalJoinComputation>(node, keeps_timer_order, pages);
+  return std::make_unique<TemporalJoinComputation>(node, keeps_timer_order, /*is_shard=*/false, pages);
+}
+
+std::unique_ptr<SerialComputation> CreateTemporalJoinShard(const LogicalNode& node, bool keeps_timer_order,
+                                                           const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<TemporalJoinComputation>(node, keeps_timer_order, /*is_shard=*/true, pages);
 }
 
 }  // namespace lockstep

@@ -98,6 +98,12 @@ std::vector<KeyGroupRange> DivideKeyGroups(KeyGroupRange range, size_t count) {
 void PartitionRows(const Batch& batch, std::span<const int> key_columns, std::span<const KeyGroupRange> ranges,
                    size_t part_row_count, ConsumeRows consume) {
   if (batch.row_count == 0) return;
+  if (key_columns.empty()) {
+    std::vector<uint32_t> all_rows(batch.row_count);
+    std::iota(all_rows.begin(), all_rows.end(), 0);
+    for (size_t index = 0; index < ranges.size(); ++index) consume(index, all_rows);
+    return;
+  }
   std::vector<uint16_t> key_groups = ComputeKeyGroups(batch, key_columns);
   // The parts are equal, so that the last one is not tiny.
   const size_t part_count = std::max<size_t>(batch.row_count / (part_row_count * ranges.size()), 1);
@@ -122,7 +128,7 @@ std::vector<Batch> SplitByKeyGroup(const Batch& batch, std::span<const int> key_
 }
 
 Batch FilterByKeyGroup(const Batch& batch, std::span<const int> key_columns, KeyGroupRange range) {
-  if (batch.row_count == 0) return batch;
+  if (batch.row_count == 0 || key_columns.empty()) return batch;
   std::vector<uint32_t> rows(batch.row_count + kIndexGroupSize);
   rows.resize(SelectRowsInRange(ComputeKeyGroups(batch, key_columns).data(), 0, batch.row_count, range, rows.data()));
   return rows.size() == batch.row_count ? batch : TakeRows(batch, rows);

@@ -8,6 +8,7 @@
 #include "state/key_hash.h"
 #include "types/batch.h"
 
+// A row without key columns belongs to every range.
 namespace lockstep {
 
 // Divides `range` into `count` consecutive ranges of nearly equal size, or fewer if it has fewer key groups.

@@ -44,6 +44,16 @@ def test_reference_matches_flink(tmp_path):
     assert counts["jobs that emit rows"] >= 45
 
 
+def test_chains_match_the_reference(tmp_path):
+    counts = run_fuzzer("native", 100, 2, tmp_path, "--chains")
+    assert counts["jobs that emit rows"] >= 95
+    assert counts["audit entries: late_result"] > 0
+
+
+def test_simulated_chains_match_the_reference(tmp_path):
+    assert run_fuzzer("simulation", 40, 2, tmp_path, "--chains")["recoveries"] > 0
+
+
 def test_native_operators_match_the_reference_with_idle_tables(tmp_path):
     counts = run_fuzzer("native", 60, 2, tmp_path, "--idle-tables")
     assert counts["jobs that emit rows"] >= 55

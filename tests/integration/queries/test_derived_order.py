@@ -83,7 +83,7 @@ VIEWS = {
     "timers": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM derived WHERE k < 5",
 }
 
-NATIVE_QUERIES = {
+QUERIES = {
     "cascade": format_sum(format_window("derived")),
     "top_n_ties": format_top_n("sums", "c DESC"),
     "first_then_tumble": format_count(format_window("first_rows")),
@@ -105,9 +105,6 @@ NATIVE_QUERIES = {
     "union_of_timers": format_count(format_window("timers")),
     "mixed_union_tumble": format_count(format_window("mixed")),
     "mixed_union_join": format_count(format_join(format_window("mixed"), format_window("a"))),
-}
-
-SERIAL_QUERIES = {
     "session_of_derived": format_count(format_window("derived", "SESSION", (2,), " PARTITION BY k")) + ", k",
     "mixed_union_hop": format_count(format_window("mixed", "HOP", (1, 4))),
     "ordered_union_of_timers": format_sum(format_window("timers")),
@@ -125,13 +122,12 @@ def write_job(directory):
         for name in "ab"
     ]
     statements += [f"CREATE VIEW {name} AS {query}" for name, query in VIEWS.items()]
-    queries = NATIVE_QUERIES | SERIAL_QUERIES
     statements += [
         f"CREATE TABLE {name} (window_end TIMESTAMP(3), n BIGINT, x DOUBLE) "
         f"WITH ('connector' = 'filesystem', 'path' = 'output/{name}', 'format' = 'json')"
-        for name in queries
+        for name in QUERIES
     ]
-    inserts = "".join(f"INSERT INTO {name} {query};\n" for name, query in queries.items())
+    inserts = "".join(f"INSERT INTO {name} {query};\n" for name, query in QUERIES.items())
     directory.mkdir()
     (directory / "job.sql").write_text(";\n".join([*statements, f"EXECUTE STATEMENT SET BEGIN\n{inserts}END;\n"]))
 
@@ -161,11 +157,11 @@ def test_run_matches_reference(tmp_path, seed, parallelism, batch_size, referenc
     for name in ["a/0", "a/1", "b/0", "b/1", "b/2"]:
         write_partition(tmp_path / "input" / name, generator)
     expected_rows, expected_report = run_job(tmp_path / "reference", "reference")
-    assert expected_rows.keys() == (NATIVE_QUERIES | SERIAL_QUERIES).keys()
+    assert expected_rows.keys() == QUERIES.keys()
 
     options = ["--parallelism", parallelism, "--batch-size", batch_size, "--reference-fraction", reference_fraction]
     rows, report = run_job(tmp_path / "run", "run", *options, "--planner-seed", seed)
     assert rows == expected_rows
     assert report["late_rows"] == expected_report["late_rows"]
     if reference_fraction == 0:
-        assert {query["sink"] for query in report["queries"] if query["mode"] == "native"} == NATIVE_QUERIES.keys()
+        assert {query["sink"] for query in report["queries"] if query["mode"] == "native"} == QUERIES.keys()
