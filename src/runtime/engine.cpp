@@ -6,6 +6,7 @@
 #include <atomic>
 #include <optional>
 
+#include "runtime/boundary_tracker.h"
 #include "runtime/cut_coordinator.h"
 #include "runtime/execution/epoch_executor.h"
 #include "runtime/input/cut_alignment.h"
@@ -185,13 +186,15 @@ class EpochProtocol {
            scheduler_.GetTime() < report_deadline_;
   }
 
-  // Waits for reads only if nothing else wants an epoch, and for at most one epoch interval.
+  // Waits for reads and for the results of a boundary only if nothing else wants an epoch, and for at most one epoch
+  // interval.
   bool IsReadyToReport() LOCKSTEP_IN_EVENT {
     if (child_report_count_ < topology_.child_nodes.size()) return false;
     const auto is_ready = [](const auto& pipeline) { return pipeline->IsReady(); };
     const auto has_backlog = [](const auto& pipeline) { return pipeline->HasBacklog(); };
-    if (std::ranges::all_of(pipelines_, is_ready) || std::ranges::any_of(pipelines_, has_backlog) ||
-        (GetReportFlags() & EpochReport::kHasDueWork) != 0 || scheduler_.GetTime() >= report_deadline_) {
+    if ((!boundaries_.IsFiring() && std::ranges::all_of(pipelines_, is_ready)) ||
+        std::ranges::any_of(pipelines_, has_backlog) || (GetReportFlags() & EpochReport::kHasDueWork) != 0 ||
+        scheduler_.GetTime() >= report_deadline_) {
       return executor_.HasCredit();
     }
     scheduler_.WakeAt(report_deadline_);
@@ -199,8 +202,11 @@ class EpochProtocol {
   }
 
   void Report() LOCKSTEP_IN_EVENT {
+    boundaries_.RecordProgress(executor_.started_epoch_count() - executor_.CountUnfinishedEpochs(),
+                               (executor_.report_flags() & EpochReport::kHasDueWork) != 0, scheduler_.GetTime());
     if (!IsReadyToReport()) return;
     EpochReport report{std::vector<PipelineReport>(pipelines_.size()), GetReportFlags()};
+    if (boundaries_.IsFiring()) report.flags |= EpochReport::kIsFiringBoundary;
     if (block_time_) report.flags |= EpochReport::kIsBlocked;
     if (is_input_paused_) report.flags |= EpochReport::kIsOverloaded;
     for (const auto& pipeline : pipelines_) {
@@ -216,6 +222,7 @@ class EpochProtocol {
       return;
     }
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
+    if (!report.Has(EpochReport::kIsFiringBoundary) && boundaries_.TakeBoundary()) host_.ReportFiredBoundary();
     if (ShouldDeferEpoch(report)) return scheduler_.WakeAt(report_deadline_);
     for (const StepMerger& merger : step_mergers_) merger.AlignCuts(report);
     cut_alignment_.AlignCuts(report);
@@ -248,6 +255,7 @@ class EpochProtocol {
       merger.ApplyPlan(plan, input.tables, input.watermarks);
       merger.AddProgress(input.partition_states);
     }
+    boundaries_.StartEpoch(executor_.started_epoch_count(), input.watermarks, scheduler_.GetTime());
     executor_.StartEpoch(plan, std::move(input));
   }
 
@@ -260,6 +268,7 @@ class EpochProtocol {
   const DataflowGraph graph_;
   const CutAlignment cut_alignment_{graph_};
   CutCoordinator coordinator_;
+  BoundaryTracker boundaries_{ListFixedWindowSources(graph_.plan()), options_.checkpoint_interval};
   FlowLimits limits_;
   EpochExecutor executor_;
   std::vector<std::unique_ptr<PipelineInput>> pipelines_;

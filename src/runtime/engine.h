@@ -68,6 +68,9 @@ class EngineHost {
 
   // On node 0, once: all input has ended and all results are emitted, so the next checkpoint is final.
   virtual void ReportEndOfInput() = 0;
+
+  // On node 0: a checkpoint would now have the windows that end at a multiple of the checkpoint interval.
+  virtual void ReportFiredBoundary() {}
 };
 
 // Runs one node's share of one attempt of a job. Thread-safe; no method blocks.

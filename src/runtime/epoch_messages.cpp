@@ -143,7 +143,7 @@ std::string EpochReport::Serialize() const {
 }
 
 EpochReport EpochReport::Parse(ByteReader& reader, size_t pipeline_count) {
-  EpochReport report{.pipelines = std::vector<PipelineReport>(pipeline_count), .flags = reader.Read<uint8_t>()};
+  EpochReport report{.pipelines = std::vector<PipelineReport>(pipeline_count), .flags = reader.Read<uint16_t>()};
   for (uint64_t count = reader.ReadVarint(); count > 0; --count) report.wall_times_ms.push_back(reader.Read<int64_t>());
   for (PipelineReport& pipeline : report.pipelines) ReadPipeline(reader, TieReportFields(pipeline), pipeline);
   return report;

@@ -98,7 +98,7 @@ struct PipelineReport {
 
 // Says that a subtree of nodes is ready for the next epoch.
 struct EpochReport {
-  enum Flag : uint8_t {
+  enum Flag : uint16_t {
     kHasBacklog = 1,     // More input waits behind `max_cut`.
     kHasDueWork = 2,     // Results are due and not emitted.
     kIsOverloaded = 4,   // Input has outrun emission.
@@ -106,11 +106,12 @@ struct EpochReport {
     kIsUnfinished = 16,  // Some result is still to come.
     kHasLocalRows = 32,  // A pipeline without cuts has a backlog.
     kHasIdlePartition = 64,
-    kHasRowsAtCut = 128,  // A full buffer has rows of an active partition with the last cut's watermark.
+    kHasRowsAtCut = 128,      // A full buffer has rows of an active partition with the last cut's watermark.
+    kIsFiringBoundary = 256,  // See BoundaryTracker::IsFiring.
   };
 
   std::vector<PipelineReport> pipelines;
-  uint8_t flags = 0;                   // Each is set if it holds for any node.
+  uint16_t flags = 0;                  // Each is set if it holds for any node.
   std::vector<int64_t> wall_times_ms;  // The wall clocks of a sample of the nodes.
 
   bool Has(Flag flag) const { return (flags & flag) != 0; }

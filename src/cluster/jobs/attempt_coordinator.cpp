@@ -97,6 +97,9 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
     CheckDrained();
   } else if (report.has_end_of_input() || (report.has_first_output() && !std::exchange(has_output_, true))) {
     RequestCheckpoint([] {});
+  } else if (report.has_fired_boundary()) {
+    // A recovering attempt has its own pauses.
+    if (!IsRecovering() && schedule_.AdmitBoundary(context_.environment.GetMonotonicTime())) RequestCheckpoint([] {});
   } else if (report.has_attempt_failure()) {
     ReportFailure(report.attempt_failure());
   }
@@ -126,6 +129,7 @@ void AttemptCoordinator::BeginCheckpoint() {
   if (is_checkpointing_ || is_draining_) return;
   is_checkpointing_ = true;
   checkpoint_start_time_ = context_.environment.GetMonotonicTime();
+  schedule_.RecordStart(checkpoint_start_time_);
   current_waiters_ = std::exchange(next_waiters_, {});
   proto::Command command;
   command.set_attempt_id(attempt_id_);
@@ -227,7 +231,7 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
 Duration AttemptCoordinator::ChoosePause(Duration checkpoint_duration) {
   const Duration now = context_.environment.GetMonotonicTime();
   first_checkpoint_time_ = std::min(first_checkpoint_time_, now);
-  const Duration pause = std::max(GetInterval() - checkpoint_duration, Duration::zero());
+  const Duration pause = std::max(schedule_.GetTimeout() - checkpoint_duration, Duration::zero());
   if (!IsRecovering()) return pause;
   awaits_restored_output_ = GetPublishedCheckpointId() < restored_checkpoint_id_ &&
                             job_.manifest->checkpoint_id() >= restored_checkpoint_id_ + kMaxUnconfirmedCheckpointCount;

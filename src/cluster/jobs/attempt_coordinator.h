@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/cluster_status.h"
+#include "cluster/jobs/checkpoint_schedule.h"
 #include "cluster/jobs/source_outages.h"
 #include "cluster/log_writer.h"
 #include "cluster/publishing/commit_recorder.h"
@@ -96,6 +97,7 @@ class AttemptCoordinator {
   CompletenessTracker tracker_;
   WriterBarrier writer_barrier_;
   OffsetCommitter offset_committer_;
+  CheckpointSchedule schedule_{GetInterval()};
 
   bool is_checkpointing_ = false;
   bool has_output_ = false;              // Some node has reported its first.

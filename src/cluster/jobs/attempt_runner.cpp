@@ -311,6 +311,14 @@ void AttemptRunner::ReportEndOfInput() {
   });
 }
 
+void AttemptRunner::ReportFiredBoundary() {
+  scope_.Post([this] {
+    proto::Report report;
+    report.mutable_fired_boundary();
+    SendReport(std::move(report));
+  });
+}
+
 void AttemptRunner::HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part) {
   proto::Report report;
   *report.mutable_part_saved() = DescribePart(snapshot, part);

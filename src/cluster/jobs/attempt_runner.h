@@ -55,6 +55,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   void SaveSnapshot(NodeSnapshot snapshot) override;
   void ReportFailure(std::exception_ptr error) override;
   void ReportEndOfInput() override;
+  void ReportFiredBoundary() override;
 
  private:
   struct Restoration;
