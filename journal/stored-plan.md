@@ -31,9 +31,17 @@ literal in the plan, can orphan state. A table's id is its position, so declarat
   A recorded definition must guard the order.
 - Connectors that were created again for the stored plan lacked the partitions of `--overrides`, so a backfill started at the consumer group.
   One of 731 tests showed it, the first time that they ran on the change.
+- The test of a changed planner first skipped a pass that did not change its query's fingerprints, twice. Only its control, a cosmetic edit
+  that must then count as a change, showed that it proved nothing.
+
+## Life-cycle fuzzer
+
+The last 120 sequences of all four profiles (seeds from 9300000) had no violation. With 3 workers on a loaded machine they took 12.4 minutes and 4.7 CPU-seconds each.
+Before that, 60 sequences passed, and 2 of 50 with edited declarations failed in the checker, which did not expect the digest in the name of a hinted sink.
 
 ## What remains
 
+- 5,000 sequences of the life-cycle fuzzer.
 - The unit that keeps its plan is the query's text with all columns of its tables. After a planner change, an added unused column plans the table's queries again, which can replace them.
   `submit` has the earlier SQL, and could keep the stored plan if both texts now compile alike; `run` has not.
 - A hint on only some queries of a source declares another table, and a source cannot be renamed.
