@@ -7,6 +7,7 @@
 #include "checkpoint/query_records.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/stored_state.h"
 #include "common/error.h"
 
 namespace lockstep {
@@ -137,11 +138,27 @@ proto::Manifest ReadCheckpointRecord(ObjectStore& store, const std::string& key)
   return manifest;
 }
 
+std::string EncodePartIndex(proto::PartIndex index) {
+  std::map<std::string_view, uint32_t> key_numbers;
+  for (const proto::ObjectShare& share : index.object_shares())
+    key_numbers.emplace(share.key(), key_numbers.size() + 1);
+  ForEachStateExtent(index, [&](proto::Extent& extent) {
+    extent.set_key_number(key_numbers.at(extent.key()));
+    extent.clear_key();
+  });
+  return index.SerializeAsString();
+}
+
 proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& reference) {
   proto::PartIndex index;
   if (!index.ParseFromString(ReadExtent(store, reference.index()))) {
     throw JobError("store object '{}' is corrupt: its index cannot be parsed", reference.index().key());
   }
+  ForEachStateExtent(index, [&](proto::Extent& extent) {
+    if (extent.key_number() != 0)
+      extent.set_key(index.object_shares().at(static_cast<int>(extent.key_number() - 1)).key());
+    extent.clear_key_number();
+  });
   return index;
 }
 

@@ -31,6 +31,8 @@ inline bool IsRestored(const proto::JobRecord& job, const proto::Manifest& manif
   return manifest.checkpoint_id() > 0 || job.recovery_count() > 0;
 }
 
+// Each index lists every block of its node, so its stored form has each key only once.
+std::string EncodePartIndex(proto::PartIndex index);
 proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& reference);
 
 KeyGroupMap DecodeKeyGroupMap(const proto::Placement& placement);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
 #include "common/error.h"
 
@@ -56,7 +57,7 @@ SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output
   outputs_.erase(checkpoint_id);
   state_appender_.FinishIndex(object_sizes_[checkpoint_id], part.index);
 
-  std::string index_bytes = part.index.SerializeAsString();
+  std::string index_bytes = EncodePartIndex(part.index);
   *part.reference.mutable_index() = AppendExtent(checkpoint_id, {&index_bytes, 1});
   FlushObject(/*is_last_of_part=*/true);
   if (uploads_ != nullptr) uploads_->WaitForUploads();

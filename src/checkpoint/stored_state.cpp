@@ -39,6 +39,15 @@ proto::KeyGroupSelection GetSelection(const proto::Shard& shard, const proto::Ex
   return block.selection();
 }
 
+void ForEachStateExtent(proto::PartIndex& index, const std::function<void(proto::Extent& extent)>& visit) {
+  for (proto::Shard& shard : *index.mutable_shards()) {
+    for (proto::Extent& block : *shard.mutable_blocks()) {
+      visit(block);
+      if (block.has_object()) visit(*block.mutable_object());
+    }
+  }
+}
+
 void LiveByteCounter::AddBlock(const proto::Extent& block, const proto::KeyGroupSelection& selection,
                                KeyGroupRange key_groups) {
   if (!key_groups.Overlaps(GetKeyGroups(selection))) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -68,6 +69,9 @@ proto::KeyGroupSelection GetSelection(const proto::Shard& shard, const proto::Ex
 inline bool HasForeignRows(const proto::KeyGroupSelection& selection) {
   return selection.written_key_group_count() != GetKeyGroups(selection).size();
 }
+
+// Visits each block, and the object of each block that has one.
+void ForEachStateExtent(proto::PartIndex& index, const std::function<void(proto::Extent& extent)>& visit);
 
 // Sums ObjectUsage::live_bytes.
 class LiveByteCounter {
