@@ -1,6 +1,7 @@
 #include "state/change_log.h"
 
 #include <bit>
+#include <cmath>
 #include <numeric>
 
 namespace lockstep {
@@ -8,12 +9,14 @@ namespace {
 
 // A block is copied several times on its way to the store or the spill file, and its keys may be wide.
 constexpr size_t kBlockRowCount = 16384;
-// Bounds the small blocks that a slowly changing table accumulates.
-constexpr size_t kMaxExtraBlockCount = 32;
 // A block keeps only some of its rows when its key groups are divided among nodes.
 constexpr size_t kMinRestoredBlockRowCount = kBlockRowCount / 32;
 // Takes about 30 microseconds to export.
 constexpr size_t kPieceSlotCount = 1024;
+
+// Bounds the small blocks that a slowly changing table accumulates. Each checkpoint lists them all, so by this count
+// their entries have taken about a tenth of the bytes of a full snapshot.
+size_t GetMaxExtraBlockCount(size_t slot_count) { return 32 + static_cast<size_t>(std::sqrt(slot_count) / 3); }
 
 // With more changed slots, a snapshot is a full one.
 size_t GetMaxChangedCount(size_t slot_count) { return slot_count / 4 * 3; }
@@ -78,9 +81,10 @@ void ChangeLog::Write(size_t slot_count, const std::function<BlockFactory()>& sh
                       StateWriter& writer) {
   if (has_changes_) changed_bits_.back() &= (uint64_t{1} << written_slot_count_ % 64) - 1;
   size_t changed_count = CountChangedSlots(slot_count);
-  const bool is_log_short = written_row_count_ + changed_count <= 2 * slot_count &&
-                            block_ids_.size() <= kMaxExtraBlockCount + 2 * slot_count / kBlockRowCount &&
-                            restored_ids_.size() <= 2 * kMaxExtraBlockCount + slot_count / kMinRestoredBlockRowCount;
+  const bool is_log_short =
+      written_row_count_ + changed_count <= 2 * slot_count &&
+      block_ids_.size() <= GetMaxExtraBlockCount(slot_count) + 2 * slot_count / kBlockRowCount &&
+      restored_ids_.size() <= 2 * GetMaxExtraBlockCount(slot_count) + slot_count / kMinRestoredBlockRowCount;
   const bool is_log_useful = changed_count == 0 || (is_log_short && changed_count <= GetMaxChangedCount(slot_count));
   // If only some blocks can be reused, they stay in this snapshot, and the full table replaces their rows.
   if (is_log_useful && std::ranges::all_of(restored_ids_, std::bind_front(&StateWriter::ReuseRestored, &writer)) &&
