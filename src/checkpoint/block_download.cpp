@@ -26,25 +26,17 @@ struct Block {
 };
 
 void CopyBlocks(const std::vector<Block>& blocks, StateCache& cache) {
-  uint64_t begin = UINT64_MAX;
-  uint64_t end = 0;
-  for (const Block& block : blocks) {
-    begin = std::min(begin, block.extent.offset());
-    end = std::max(end, block.extent.offset() + block.extent.size());
-  }
-  const std::string& key = blocks.front().extent.key();
-  const std::optional<std::string> range_bytes = cache.uncached_store().ReadRange(key, begin, end - begin);
-  if (!range_bytes) ThrowMissingObject(key);
-  for (const auto& [extent, key_groups, key_column_count] : blocks) {
-    const std::string_view bytes = std::string_view(*range_bytes).substr(extent.offset() - begin, extent.size());
-    VerifyExtent(extent, bytes);
+  std::vector<proto::Extent> extents(blocks.size());
+  std::ranges::transform(blocks, extents.begin(), &Block::extent);
+  ReadExtents(cache.uncached_store(), extents, [&](size_t index, std::string_view bytes) {
+    const auto& [extent, key_groups, key_column_count] = blocks[index];
     if (key_groups == KeyGroupRange{}) {
       cache.AddDownloadedBlock(extent, key_groups, bytes);
     } else {
       cache.AddDownloadedBlock(extent, key_groups,
                                FilterStateEntries(std::string(bytes), key_column_count, key_groups));
     }
-  }
+  });
 }
 
 }  // namespace

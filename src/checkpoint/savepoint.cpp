@@ -1,10 +1,10 @@
 #include "checkpoint/savepoint.h"
 
-#include <functional>
 #include <set>
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/part_copier.h"
 #include "checkpoint/query_records.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
@@ -17,6 +17,7 @@ namespace {
 constexpr const char* kSavepointKey = "savepoint";
 constexpr const char* kReplacedSuffix = "-replaced";  // Of an empty object that is deleted with its manifest.
 constexpr int kMaxCopyAttemptCount = 8;
+constexpr size_t kCopyBufferBytes = size_t{512} << 20;
 
 std::set<std::string> ListSnapshotObjects(const proto::Manifest& manifest) {
   std::set<std::string> keys;
@@ -29,85 +30,28 @@ std::set<std::string> ListSnapshotObjects(const proto::Manifest& manifest) {
   return keys;
 }
 
-// Gives each extent of a checkpoint an object of its own, named after its content. So a copy that starts again with a
-// later checkpoint keeps the blocks that have not changed. Attempt 0 in the names lets a job delete them in due course.
-class CheckpointCopier {
- public:
-  CheckpointCopier(ObjectStore& source, ObjectStore& destination, std::string job_id)
-      : source_(source), destination_(destination), job_id_(std::move(job_id)) {}
+void CopySnapshotObjects(ObjectStore& source, ObjectStore& destination, const proto::Manifest& manifest) {
+  for (const std::string& key : ListSnapshotObjects(manifest))
+    CreateObject(destination, key, ReadSnapshotObject(source, key));
+}
 
-  void CopyCheckpoint(proto::Manifest& manifest) {
-    referenced_keys_.clear();
-    for (proto::PartReference& part : *manifest.mutable_parts()) CopyPart(part, true);
-    for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) {
-      for (proto::PartReference& part : *pending.mutable_parts()) CopyPart(part, false);
-    }
-    for (const std::string& key : ListSnapshotObjects(manifest)) {
-      CreateObject(destination_, key, ReadSnapshotObject(source_, key));
-    }
+void CopyOverrides(ObjectStore& source, ObjectStore& destination, proto::Savepoint& savepoint) {
+  const std::string& job_id = savepoint.record().job_id();
+  savepoint.clear_overrides();
+  std::vector<ObjectInfo> objects = source.List(GetReconciliationPrefix(job_id), "");
+  for (const ObjectInfo& object : source.List(GetTrailPrefix(job_id, kOverrideDestination), "")) {
+    const uint64_t checkpoint_id = std::stoull(object.key.substr(object.key.rfind('/') + 1));
+    if (checkpoint_id <= savepoint.manifest().checkpoint_id()) objects.push_back(object);
   }
-
-  void CopyOverrides(proto::Savepoint& savepoint) {
-    savepoint.clear_overrides();
-    std::vector<ObjectInfo> objects = source_.List(GetReconciliationPrefix(job_id_), "");
-    for (const ObjectInfo& object : source_.List(GetTrailPrefix(job_id_, kOverrideDestination), "")) {
-      const uint64_t checkpoint_id = std::stoull(object.key.substr(object.key.rfind('/') + 1));
-      if (checkpoint_id <= savepoint.manifest().checkpoint_id()) objects.push_back(object);
-    }
-    for (const ObjectInfo& object : objects) {
-      const std::string bytes = source_.Read(object.key).value();
-      CreateObject(destination_, object.key, bytes);
-      proto::Extent& extent = *savepoint.add_overrides();
-      extent.set_key(object.key);
-      extent.set_size(bytes.size());
-      extent.set_checksum(ComputeChecksum(bytes));
-    }
+  for (const ObjectInfo& object : objects) {
+    const std::string bytes = source.Read(object.key).value();
+    CreateObject(destination, object.key, bytes);
+    proto::Extent& extent = *savepoint.add_overrides();
+    extent.set_key(object.key);
+    extent.set_size(bytes.size());
+    extent.set_checksum(ComputeChecksum(bytes));
   }
-
-  void DeleteUnreferencedCopies() {
-    for (const std::string& key : copied_keys_) {
-      if (!referenced_keys_.contains(key)) destination_.Delete(key);
-    }
-  }
-
- private:
-  // A manifest refers to a part once for its state, and again while its output is pending.
-  void CopyPart(proto::PartReference& part, bool is_state) {
-    proto::PartIndex index = ReadPartIndex(source_, part);
-    is_state ? index.clear_outputs() : index.clear_shards();
-    index.clear_object_shares();
-    const auto copy_extent = [&](proto::Extent& extent) {
-      StoreExtent(part.shard_index(), extent, [&] { return ReadExtent(source_, extent); });
-    };
-    const auto copy_extents = [&](auto& extents) {
-      for (proto::Extent& extent : extents) {
-        copy_extent(extent);
-        if (extent.has_object()) copy_extent(*extent.mutable_object());
-      }
-    };
-    for (proto::Shard& shard : *index.mutable_shards()) copy_extents(*shard.mutable_blocks());
-    for (proto::StagedOutput& output : *index.mutable_outputs()) copy_extents(*output.mutable_segments());
-    std::string bytes = index.SerializeAsString();
-    part.mutable_index()->set_size(bytes.size());
-    part.mutable_index()->set_checksum(ComputeChecksum(bytes));
-    StoreExtent(part.shard_index(), *part.mutable_index(), [&] { return bytes; });
-  }
-
-  void StoreExtent(uint32_t shard_index, proto::Extent& extent, const std::function<std::string()>& read_bytes) {
-    const std::string key = GetPartKey(job_id_, static_cast<int>(shard_index), 0, extent.size(), extent.checksum());
-    if (!copied_keys_.contains(key)) CreateObject(destination_, key, read_bytes());
-    copied_keys_.insert(key);
-    referenced_keys_.insert(key);
-    extent.set_key(key);
-    extent.set_offset(0);
-  }
-
-  ObjectStore& source_;
-  ObjectStore& destination_;
-  const std::string job_id_;
-  std::set<std::string> copied_keys_;
-  std::set<std::string> referenced_keys_;
-};
+}
 
 proto::JobRecord ReadJobRecord(ObjectStore& store, const std::string& job_name) {
   const proto::LogEntry entry = ReadLatestEntry(store);
@@ -131,7 +75,7 @@ proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name
   proto::Savepoint savepoint;
   proto::JobRecord& record = *savepoint.mutable_record();
   record = ReadJobRecord(store, job_name);
-  CheckpointCopier copier(store, destination, record.job_id());
+  PartCopier copier(store, destination, record.job_id(), IsJobActive(record) ? kCopyBufferBytes : 0);
   for (int attempt_count = 1;; ++attempt_count) {
     try {
       proto::Manifest& manifest = *savepoint.mutable_manifest();
@@ -141,8 +85,9 @@ proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name
       if (record.is_drained()) {
         for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) pending.clear_parts();
       }
-      copier.CopyCheckpoint(manifest);
-      copier.CopyOverrides(savepoint);
+      copier.CopyParts(manifest);
+      CopySnapshotObjects(store, destination, manifest);
+      CopyOverrides(store, destination, savepoint);
       break;
     } catch (const JobError&) {
       // A running job deletes a checkpoint's objects once it has a later one.
@@ -205,10 +150,10 @@ void ImportSavepoint(ObjectStore& savepoint_store, ObjectStore& store, const std
                      proto::Savepoint& savepoint) {
   VerifyOverrides(savepoint_store, savepoint);
   const std::string& job_id = savepoint.record().job_id();
-  CheckpointCopier copier(savepoint_store, store, job_id);
-  copier.CopyCheckpoint(*savepoint.mutable_manifest());
-  // The overrides of another savepoint of the job, whose restore has failed or is being replaced. The log is read after
-  // the listing, which therefore has none of a job that another process has restored meanwhile.
+  PartCopier(savepoint_store, store, job_id, /*buffer_bytes=*/0).CopyParts(*savepoint.mutable_manifest());
+  CopySnapshotObjects(savepoint_store, store, savepoint.manifest());
+  // The overrides of another savepoint of the job, whose restore has failed or is being replaced. The log is read
+  // after the listing, which therefore has none of a job that another process has restored meanwhile.
   const std::vector<ObjectInfo> overrides = store.List(GetTrailPrefix(job_id, kOverrideDestination), "");
   const proto::LogEntry entry = ReadLatestEntry(store);
   for (const proto::JobRecord& record : entry.jobs()) {
@@ -225,7 +170,7 @@ void ImportSavepoint(ObjectStore& savepoint_store, ObjectStore& store, const std
     CreateObject(store, replaced_manifest_key + kReplacedSuffix, "");
   }
   for (const std::string& key : foreign_keys) store.Delete(key);
-  copier.CopyOverrides(savepoint);
+  CopyOverrides(savepoint_store, store, savepoint);
 }
 
 bool HasReplacedOverrides(ObjectStore& store, const std::string& manifest_key) {

@@ -56,6 +56,10 @@ inline std::string GetPartKey(std::string_view job_id, int shard_index, uint64_t
   return fmt::format("{}{:012}-{:012}-{}", GetPartPrefix(job_id, shard_index), attempt_id, checkpoint_id, object_index);
 }
 
+inline uint64_t ParsePartCheckpointId(const std::string& part_key) {
+  return std::stoull(part_key.substr(part_key.find('-', part_key.rfind('/')) + 1));
+}
+
 // `destination` is kAuditDestination or kOverrideDestination.
 inline std::string GetTrailPrefix(std::string_view job_id, int destination) {
   return fmt::format("{}/{}-", destination == kAuditDestination ? "audit" : "overrides", job_id);

@@ -13,6 +13,13 @@ constexpr std::string_view kMagic = "LKSP";
 constexpr size_t kChecksumEnd = kMagic.size() + sizeof(uint64_t);
 constexpr size_t kHeaderSize = kChecksumEnd + sizeof(uint32_t);
 
+void VerifyExtent(const proto::Extent& extent, std::string_view bytes) {
+  if (ComputeChecksum(bytes) != extent.checksum()) {
+    throw JobError("store object '{}' is corrupt: the {} bytes at offset {} do not match their checksum", extent.key(),
+                   extent.size(), extent.offset());
+  }
+}
+
 }  // namespace
 
 uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -67,11 +74,23 @@ std::string ReadExtent(ObjectStore& store, const proto::Extent& extent) {
   return std::move(*bytes);
 }
 
-void VerifyExtent(const proto::Extent& extent, std::string_view bytes) {
-  if (ComputeChecksum(bytes) != extent.checksum()) {
-    throw JobError("store object '{}' is corrupt: the {} bytes at offset {} do not match their checksum", extent.key(),
-                   extent.size(), extent.offset());
+bool ReadExtents(ObjectStore& store, std::span<const proto::Extent> extents,
+                 const std::function<void(size_t extent_index, std::string_view bytes)>& consume) {
+  uint64_t begin = UINT64_MAX;
+  uint64_t end = 0;
+  for (const proto::Extent& extent : extents) {
+    begin = std::min(begin, extent.offset());
+    end = std::max(end, extent.offset() + extent.size());
   }
+  const std::optional<std::string> range_bytes =
+      begin < end ? store.ReadRange(extents.front().key(), begin, end - begin) : "";
+  for (size_t index = 0; range_bytes && index < extents.size(); ++index) {
+    const std::string_view bytes =
+        std::string_view(*range_bytes).substr(extents[index].offset() - begin, extents[index].size());
+    VerifyExtent(extents[index], bytes);
+    consume(index, bytes);
+  }
+  return range_bytes.has_value();
 }
 
 }  // namespace lockstep

@@ -36,7 +36,10 @@ bool ReadStoredMessage(ObjectStore& store, const std::string& key, google::proto
 // Throws JobError if the object is missing or the checksum differs.
 std::string ReadExtent(ObjectStore& store, const proto::Extent& extent);
 
-void VerifyExtent(const proto::Extent& extent, std::string_view bytes);
+// Like ReadExtent, with one request for several extents of one object. Returns false if that is missing.
+bool ReadExtents(ObjectStore& store, std::span<const proto::Extent> extents,
+                 const std::function<void(size_t extent_index, std::string_view bytes)>& consume);
+
 [[noreturn]] void ThrowMissingObject(const std::string& key);
 
 }  // namespace lockstep

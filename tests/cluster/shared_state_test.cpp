@@ -5,6 +5,7 @@
 #include <random>
 
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/part_copier.h"
 #include "checkpoint/part_writer.h"
 #include "checkpoint/state_reader.h"
 #include "checkpoint/store_layout.h"
@@ -156,6 +157,23 @@ TEST_F(SharedStateTest, ObjectIsUploadedOnceAndStaysReadableThroughACompaction) 
   SaveCheckpoint({name_object(2, restored[0].object)});
   EXPECT_EQ(object_count_, 1);
   EXPECT_EQ(restored[0].object->ReadRange(4999, 4), "aend");
+}
+
+TEST_F(SharedStateTest, CopyKeepsTheRemainingBlocksOfAReplacedCheckpoint) {
+  const SnapshotBlock lasting_block = MakeBlock(2, std::string(kObjectBytes, 'b'));
+  const SavedPart first_part = SaveCheckpoint({MakeBlock(1, std::string(kObjectBytes, 'a')), lasting_block});
+  const std::shared_ptr<ObjectStore> destination = OpenObjectStore(directory_ / "copy");
+  PartCopier copier(*store_, *destination, kJobId, /*buffer_bytes=*/4 * kObjectBytes);
+  store_->Delete(first_part.index.shards(0).blocks(0).key());
+  EXPECT_THROW(copier.CopyParts(manifest_), JobError);
+
+  SaveCheckpoint({MakeBlock(3, "c"), {lasting_block.block_id}});
+  store_->Delete(first_part.index.shards(0).blocks(1).key());
+  copier.CopyParts(manifest_);
+  cache_ = std::make_shared<StateCache>(destination, destination, environment_, StateCacheOptions{});
+  const std::vector<RestoredBlock> restored = StartAttempt({});
+  EXPECT_EQ(restored.at(0).load(), "c");
+  EXPECT_EQ(restored.at(1).load(), lasting_block.serialize());
 }
 
 }  // namespace
