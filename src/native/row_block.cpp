@@ -98,32 +98,6 @@ std::shared_ptr<const RowBlock> RowBlock::Load(std::shared_ptr<const RowBlock> b
   return copy;
 }
 
-void RowBlock::AppendPagedRows(const std::shared_ptr<const RowBlock>& source, std::span<const uint32_t> rows) {
-  const Page& page = *source->page_;
-  if (rows.size() * (columns_.size() + 1) * kPartialReadByteSize >= page.size())
-    return Append(Load(source)->GetRows().columns, RowList(rows), /*shares_strings=*/false);
-  std::vector<ColumnPtr> columns;
-  for (const PagedColumn& paged : source->paged_columns_) {
-    auto column = std::make_shared<Column>(columns_[columns.size()]->type(), rows.size());
-    for (size_t index = 0; index < rows.size(); ++index) {
-      VisitStorage(column->storage(), [&]<typename T>() {
-        page.ReadPart(paged.position + rows[index] * sizeof(T),
-                      {column->mutable_data<char>() + index * sizeof(T), sizeof(T)});
-      });
-      if (paged.has_nulls)
-        page.ReadPart(paged.position - source->row_count_ + rows[index],
-                      {reinterpret_cast<char*>(column->GetMutableNulls()) + index, 1});
-      if (column->storage() != Storage::kString || column->data<StringRef>()[index].IsInline()) continue;
-      StringRef& text = column->mutable_data<StringRef>()[index];
-      const std::span bytes(column->AllocateString(text.size()), text.size());
-      page.ReadPart(text.tail(), bytes);
-      text = StringRef({bytes.data(), bytes.size()});
-    }
-    columns.push_back(std::move(column));
-  }
-  Append(columns, RowList(0, rows.size()), /*shares_strings=*/false);
-}
-
 ColumnPtr TakeBlockRows(std::span<const RowBlock* const> blocks, const DataType& type, size_t column_index,
                         std::span<const uint32_t> rows) {
   auto target = std::make_shared<Column>(type, rows.size());

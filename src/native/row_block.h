@@ -34,17 +34,12 @@ class RowBlock {
   std::shared_ptr<RowBlock> CopyToPage(PageAllocator& pages) const;
   static std::shared_ptr<const RowBlock> Load(std::shared_ptr<const RowBlock> block);
 
-  // Appends `rows` of the paged block `source`; they must fit. If they are few, it reads only parts of the page.
-  void AppendPagedRows(const std::shared_ptr<const RowBlock>& source, std::span<const uint32_t> rows);
-
   // The block must not be paged. Append changes the columns; rows taken from them stay valid and unchanged.
   const Column& GetColumn(size_t index) const { return *columns_[index]; }
   Batch GetRows() const;
 
  private:
   static constexpr size_t kMaxStringByteSize = 256 << 10;
-  // Reading one value of a spilled page costs as much as reading this many more bytes of it.
-  static constexpr size_t kPartialReadByteSize = 8 << 10;
 
   struct PagedColumn {
     size_t position = 0;  // Of the elements.

@@ -189,7 +189,7 @@ class SerialOperator final : public Operator {
     } else if (tag == kPendingRowsTag) {
       inputs_.at(header.ReadVarint()).AddRows(block.rows);
     } else {
-      computation_->Restore(header, block.rows);
+      computation_->Restore(header, block);
     }
   }
 

@@ -36,7 +36,7 @@ class SerialComputation {
 
   // Each header starts with `header_prefix`, and Restore receives the rest of it.
   virtual void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) = 0;
-  virtual void Restore(ByteReader& header, const Batch& rows) = 0;
+  virtual void Restore(ByteReader& header, const StateBlock& block) = 0;
 
   virtual OperatorMetrics GetMetrics() const = 0;
 };

@@ -34,7 +34,7 @@ class WatermarkStamper final : public SerialComputation {
     writer.Add(block_ids.GenerateId(), {std::move(header)});
   }
 
-  void Restore(ByteReader& header, const Batch& /*rows*/) override { watermark_ = header.Read<int64_t>(); }
+  void Restore(ByteReader& header, const StateBlock& /*block*/) override { watermark_ = header.Read<int64_t>(); }
 
   OperatorMetrics GetMetrics() const override { return {}; }
 

@@ -108,9 +108,7 @@ void AddShardedIntervalJoin(const ReplacedNode& node, const OperatorStreams& str
     shards.inputs[side].is_ordered = node.inputs[side].output.HasOrderKeys();
     if (!shards.inputs[side].is_ordered) options.timer_side = side;
   }
-  // The resolver would hold the padded rows of each key group until the last spilled one has been loaded.
-  shards.spills_itself = node.feeds_state && std::ranges::any_of(program->sides, &IntervalJoinSide::is_outer);
-  options.is_divisible = !shards.spills_itself;
+  shards.spills_itself = true;
   shards.output_count = 2;
   shards.query_indexes.resize(2);
   shards.state_names = {name, name};

@@ -138,7 +138,7 @@ class JoinStage final : public SerialStage, private OperatorOutput {
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
     join_->Snapshot(header_prefix, block_ids, writer);
   }
-  void Restore(ByteReader& header, const Batch& rows) override { join_->Restore(header, rows); }
+  void Restore(ByteReader& header, const StateBlock& block) override { join_->Restore(header, block); }
   OperatorMetrics GetMetrics() const override { return join_->GetMetrics(); }
 
  private:
@@ -217,8 +217,8 @@ class ReferenceStage final : public SerialStage, private RowCollector {
     block_writer.Flush();
   }
 
-  void Restore(ByteReader& /*header*/, const Batch& rows) override {
-    ReadValueBlock(rows, [&](const Row& /*key*/, const Value& entry) {
+  void Restore(ByteReader& /*header*/, const StateBlock& block) override {
+    ReadValueBlock(block.rows, [&](const Row& /*key*/, const Value& entry) {
       tree_.ImportState(entry);
       state_estimate_.AddEntry(entry);
     });

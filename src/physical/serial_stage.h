@@ -53,7 +53,7 @@ class SerialStage {
   virtual MarkerBound FindMarkerBound() { return {}; }
   virtual void Snapshot(const std::string& /*header_prefix*/, BlockIdSequence& /*block_ids*/, StateWriter& /*writer*/) {
   }
-  virtual void Restore(ByteReader& /*header*/, const Batch& /*rows*/) {}
+  virtual void Restore(ByteReader& /*header*/, const StateBlock& /*block*/) {}
   virtual OperatorMetrics GetMetrics() const { return {}; }
 };
 

@@ -80,11 +80,11 @@ class SerialSubtree final : public SerialComputation {
     }
   }
 
-  void Restore(ByteReader& header, const Batch& rows) override {
+  void Restore(ByteReader& header, const StateBlock& block) override {
     const size_t index = header.ReadVarint();
     const bool is_floor = index >= saved_indexes_.size();
     const Node& node = nodes_[saved_indexes_.at(is_floor ? index - saved_indexes_.size() : index)];
-    if (node.stage && !is_floor) return node.stage->Restore(header, rows);
+    if (node.stage && !is_floor) return node.stage->Restore(header, block);
     scans_[node.scan_index].trace.initial_watermark = header.Read<int64_t>();
   }
 

@@ -19,7 +19,7 @@ class WatermarkRecorder final : public SerialComputation {
   void FinishSteps(OperatorOutput&) override {}
   int64_t GetOutputWatermark() const override { return kMinWatermark; }
   void Snapshot(const std::string&, BlockIdSequence&, StateWriter&) override {}
-  void Restore(ByteReader&, const Batch&) override {}
+  void Restore(ByteReader&, const StateBlock&) override {}
   OperatorMetrics GetMetrics() const override { return {}; }
 
  private:

@@ -29,16 +29,11 @@ class StoredRowsTest : public testing::Test {
   Batch rows_;
 };
 
-TEST_F(StoredRowsTest, ASpilledBlockIsReadWholeOrInParts) {
+TEST_F(StoredRowsTest, ASpilledBlockKeepsItsRows) {
   RowBlock block(types_);
   block.Append(rows_.columns, RowList(0, rows_.row_count), /*shares_strings=*/false);
   const std::shared_ptr<const RowBlock> paged = block.CopyToPage(*CreatePageAllocator(0));
-  for (const uint32_t part_size : {2, 512}) {
-    RowBlock copy(types_);
-    for (uint32_t row = 0; row < 1024; row += part_size)
-      copy.AppendPagedRows(paged, MakeRowRange(row, row + part_size));
-    ExpectRows(copy.GetRows(), MakeRowRange(0, 1024));
-  }
+  ExpectRows(RowBlock::Load(paged)->GetRows(), MakeRowRange(0, rows_.row_count));
 }
 
 TEST_F(StoredRowsTest, PinnedRowsOutliveGrowthAndCompaction) {

@@ -78,7 +78,7 @@ void AddKeys(uint64_t first_number, size_t count, int64_t expiry_time, KeyedRuns
   for (uint64_t number = first_number; number < first_number + count; ++number) {
     entries.AddEntry({HashKeyNumber(2 * number), 0, expiry_time, fmt::format("{:032}", number)});
   }
-  runs.AddRun(std::move(entries));
+  runs.AddRun(entries);
   runs.ContinueMerges(count);
 }
 
@@ -113,7 +113,7 @@ TEST(KeyedRunsTest, ProbesEqualAModelThroughMergesExpiryAndRescaling) {
             {HashKeyNumber(number), entry.time, entry.expiry_time, key, entry.value});
       }
       for (size_t index = 0; index < shards.size(); ++index) {
-        shards[index].AddRun(std::move(buffers[index]));
+        shards[index].AddRun(buffers[index]);
         shards[index].AdvanceExpiry(clock);
         shards[index].ContinueMerges(draw(60) / shards.size());
       }
@@ -226,7 +226,7 @@ TEST(RunQueueTest, ReturnsEachEntryOnceInOrderThroughRescaling) {
       buffers[FindShard(hash, shards.size())].AddEntry({.hash = hash, .time = time, .value = std::to_string(-clock)});
     }
     for (size_t index = 0; index < shards.size(); ++index) {
-      shards[index].AddRun(std::move(buffers[index]));
+      shards[index].AddRun(buffers[index]);
       for (int64_t count = draw(20); count > 0; --count) {
         shards[index].PopEntries(clock, 1 + draw(2000)).VisitEntries([&](const RunEntry& entry) {
           ASSERT_FALSE(model[entry.hash].empty());

@@ -143,7 +143,7 @@ class JoinStage final : public Operator, private OperatorOutput {
 
   void Restore(const StateBlock& block) override {
     ByteReader header(block.header);
-    if (header.Read<char>() == kJoinTag) return join_->Restore(header, block.rows);
+    if (header.Read<char>() == kJoinTag) return join_->Restore(header, block);
     next_position_ = std::max(next_position_, header.Read<int64_t>());
   }
 

@@ -117,7 +117,8 @@ class ExpirationResolver : public SerialComputation {
     WriteBlocks(header_prefix + kMessagesTag, rows, MakeRowRange(0, rows.row_count), block_ids, writer);
   }
 
-  void Restore(ByteReader& header, const Batch& rows) override {
+  void Restore(ByteReader& header, const StateBlock& block) override {
+    const Batch& rows = block.rows;
     const char tag = header.Read<char>();
     if (tag == kMessagesTag) return AddMessages(rows);
     if (tag == kResolverTag) return DecodeState(header);

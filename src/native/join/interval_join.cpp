@@ -12,7 +12,11 @@ class IntervalJoin final : public SerialComputation {
  public:
   IntervalJoin(const LogicalNode& node, bool keeps_timer_order, const std::shared_ptr<PageAllocator>& pages)
       : program_(node),
-        core_(program_, {.keeps_order = keeps_timer_order, .shares_strings = true, .pages = pages},
+        core_(program_,
+              {.keeps_order = keeps_timer_order,
+               .shares_strings = true,
+               .pages = pages,
+               .finish_steps = [this] { FreeRows(); }},
               [this](const JoinResults& results) { EmitResults(results); }) {}
 
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
@@ -40,8 +44,7 @@ class IntervalJoin final : public SerialComputation {
 
   void FinishSteps(OperatorOutput& output) override {
     output_ = &output;
-    core_.FlushPairs();
-    core_.FinishSteps();
+    FreeRows();
     next_step_ = 0;
   }
 
@@ -57,9 +60,9 @@ class IntervalJoin final : public SerialComputation {
     core_.Snapshot(header_prefix, block_ids, writer);
   }
 
-  void Restore(ByteReader& header, const Batch& rows) override {
+  void Restore(ByteReader& header, const StateBlock& block) override {
     const char tag = header.Read<char>();
-    if (tag != kExpirationTag) return core_.Restore(tag, header, rows);
+    if (tag != kExpirationTag) return core_.Restore(tag, header, block);
     core_.RaiseWatermark(header.Read<int64_t>());
     expirations_ = header.Read<std::array<int64_t, 2>>();
   }
@@ -72,6 +75,11 @@ class IntervalJoin final : public SerialComputation {
     output_ = &output;
     core_.SetStep(next_step_++);
     return core_.listed_pair_count();
+  }
+
+  void FreeRows() {
+    core_.FlushPairs();
+    core_.FinishSteps();
   }
 
   void UpdateExpiration(size_t side) { expirations_[side] = program_.sides[side].GetExpiration(core_.watermark()); }

@@ -1,6 +1,7 @@
 #include "native/join/interval_join_core.h"
 
 #include <algorithm>
+#include <set>
 
 #include "native/sort_key.h"
 
@@ -8,21 +9,12 @@ namespace lockstep {
 namespace {
 
 constexpr char kWatermarkTag = 'W';
-constexpr char kRowsTag = 'R';  // The side follows.
+// The side follows these two.
+constexpr char kRowsTag = 'R';
+constexpr char kFlushedRowsTag = 'F';
 
 constexpr uint32_t kLookupRowCount = 1024;
-// Spilled rows are searched for so many input rows at once.
-constexpr size_t kMaxSearchRowCount = 65536;
-// A search is valid until the watermark has advanced this many times as far as since the previous one.
-constexpr int64_t kHorizonFactor = 8;
-// A key is hot in a block if it has this share of the rows, and at least the given number.
-constexpr size_t kHotKeyDivisor = 2;
-constexpr size_t kMinHotKeyRowCount = 64;
-constexpr size_t kMinIndivisibleRowsPerKey = 8;
 constexpr int64_t kMinCleanupRowCount = 16384;
-
-// Other rows must be in their list, because an input row can evict them or leave its match to the resolver.
-bool CanBeStreamed(const SpilledRow& row) { return row.time == row.timer_time && row.time > 0; }
 
 }  // namespace
 
@@ -30,8 +22,10 @@ IntervalJoinCore::IntervalJoinCore(const IntervalJoinProgram& program, Options o
     : program_(program),
       options_(std::move(options)),
       consume_results_(std::move(consume_results)),
-      caches_{RowCache(program.sides[kLeftSide], *options_.pages, options_.keeps_order),
-              RowCache(program.sides[kRightSide], *options_.pages, options_.keeps_order)},
+      caches_{RowCache(program.sides[kLeftSide], options_.keeps_order),
+              RowCache(program.sides[kRightSide], options_.keeps_order)},
+      flushed_rows_{FlushedJoinRows(program.sides[kLeftSide], options_.keeps_order, options_.pages),
+                    FlushedJoinRows(program.sides[kRightSide], options_.keeps_order, options_.pages)},
       rows_until_cleanup_(kMinCleanupRowCount) {
   RaiseWatermark(kMinWatermark);
 }
@@ -42,19 +36,11 @@ void IntervalJoinCore::RaiseWatermark(int64_t watermark) {
     expired_times_[side] = program_.sides[side].GetExpiration(watermark_);
 }
 
-// Fires the key's timer if it is due.
-inline RowTimeList& IntervalJoinCore::GetCurrentRows(size_t side, uint32_t slot) {
-  RowTimeList& list = key_rows_[slot][side];
-  if (!list.IsEmpty() && list.GetTimerTime() <= expired_times_[side])
-    list.FireTimer(expired_times_[side], list_byte_size_);
-  return list;
-}
-
 IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch& input, uint32_t row) {
+  while (HasReturningRows()) [[unlikely]]
+    ReturnFlushedRows();
   PreparedRows& prepared = prepared_rows_[side];
   if (row == 0 || row - prepared.begin >= prepared.slots.size()) PrepareRows(side, input, row);
-  if (expired_times_[side] > prepared.horizon) [[unlikely]]
-    LoadSpilledRows(side, input, row);
   prepared.has_next_row = row + 1 < input.row_count;
   const uint32_t index = row - prepared.begin;
   PrefetchKeys(prepared.slots, index);
@@ -72,7 +58,10 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
   GetCurrentRows(1 - side, arriving.slot);
   if (arriving.is_cached) {
     RowTimeList& list = GetCurrentRows(side, arriving.slot);
-    const int64_t timer_time = list.IsEmpty() ? time : std::max(time, list.GetTimerTime());
+    int64_t timer_time = list.IsEmpty() ? kMaxWatermark : list.GetTimerTime();
+    if (timer_time > time)
+      timer_time = std::min(timer_time, prepared.flushed_timers.FindTimerTime(index, expired_times_[side]));
+    if (timer_time < time || timer_time == kMaxWatermark) timer_time = time;
     list.InsertRow(time, arriving.row, timer_time, list_byte_size_);
     caches_[side].CacheRow(arriving.row, time, definition.GetExpiryTime(timer_time));
     timer_times_[side].AddTime(definition.GetExpiryTime(timer_time));
@@ -80,64 +69,15 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
   return arriving;
 }
 
-template <typename Visit>
-void IntervalJoinCore::VisitPartners(const ArrivingRow& row, int64_t min_time, int64_t max_time, const Visit& visit) {
-  const RowCache& cache = caches_[1 - row.side];
-  const RowTimeList& list = GetPartners(row);
-  if (!cache.HasSpilledRows()) [[likely]] {
-    list.VisitRows(min_time, max_time, [&](int64_t /*time*/, uint32_t partner) { visit(partner); });
-  } else if (!options_.keeps_order) {
-    // In order of time, a hot key would read each page many times.
-    std::vector<uint32_t> partners;
-    list.VisitRows(min_time, max_time, [&](int64_t /*time*/, uint32_t partner) { partners.push_back(partner); });
-    std::ranges::sort(partners, {}, [](uint32_t partner) { return partner / RowBlock::kMaxRowCount; });
-    std::ranges::for_each(partners, visit);
-  } else {
-    // A spilled row returns to its list after later rows of the same time.
-    std::vector<std::pair<uint64_t, uint32_t>> tied_partners;
-    const auto visit_tied_partners = [&] {
-      std::ranges::sort(tied_partners);
-      for (const auto& [sequence_number, partner] : tied_partners) visit(partner);
-      tied_partners.clear();
-    };
-    int64_t tied_time = 0;
-    list.VisitRows(min_time, max_time, [&](int64_t time, uint32_t partner) {
-      if (std::exchange(tied_time, time) != time) visit_tied_partners();
-      tied_partners.emplace_back(cache.GetSequenceNumber(partner), partner);
-    });
-    visit_tied_partners();
-  }
-}
-
-void IntervalJoinCore::MatchStreamedRows(const ArrivingRow& row) {
-  const auto& streamed_blocks = prepared_rows_[row.side].streamed_blocks;
-  const auto first_rows = streamed_blocks.find(row.slot);
-  if (first_rows == streamed_blocks.end() || !row.can_match) return;
-  RowCache& cache = caches_[1 - row.side];
-  for (const uint32_t first_row : first_rows->second) {
-    std::vector<uint32_t> partners;
-    for (const SpilledRow& partner : cache.LoadUnfoundRows(first_row)) {
-      if (CanBeStreamed(partner) && partner.time > expired_times_[1 - row.side] &&
-          partner.time >= row.first_match_time && partner.time <= row.last_match_time) {
-        partners.push_back(first_row + partner.offset);
-      }
-    }
-    std::vector<uint32_t> slots(partners.size());
-    if (!partners.empty()) keys_.Find({cache.TakeKeys(partners), partners.size()}, slots.data());
-    for (size_t index = 0; index < partners.size(); ++index) {
-      if (slots[index] == row.slot) AddPair(row.side, row.row, partners[index], watermark_);
-    }
-  }
-}
-
 void IntervalJoinCore::MatchRow(const ArrivingRow& row) {
-  if (!prepared_rows_[row.side].streamed_blocks.empty()) [[unlikely]]
-    MatchStreamedRows(row);
+  const PreparedRows& prepared = prepared_rows_[row.side];
+  const bool has_flushed_partners = prepared.flushed_partners.MayHavePartners(row.row - prepared.first_stored_row);
+  if (has_flushed_partners && row.can_match) MatchFlushedAndListedRows(row);
   const RowTimeList& partners = GetPartners(row);
   if (partners.IsEmpty()) return;
-  if (row.can_match) {
-    VisitPartners(row, row.first_match_time, row.last_match_time,
-                  [&](uint32_t partner) { AddPair(row.side, row.row, partner, watermark_); });
+  if (!has_flushed_partners && row.can_match) {
+    partners.VisitRows(row.first_match_time, row.last_match_time,
+                       [&](int64_t /*time*/, uint32_t partner) { AddPair(row.side, row.row, partner, watermark_); });
   }
   const int64_t expired_time = expired_times_[1 - row.side];
   if (partners.GetFirstTime() <= expired_time) EvictPartners(row, expired_time);
@@ -145,7 +85,7 @@ void IntervalJoinCore::MatchRow(const ArrivingRow& row) {
 
 void IntervalJoinCore::EvictPartners(const ArrivingRow& row, int64_t max_time) {
   const size_t side = 1 - row.side;
-  VisitPartners(row, kMinWatermark, max_time, [&](uint32_t partner) {
+  GetPartners(row).VisitRows(kMinWatermark, max_time, [&](int64_t /*time*/, uint32_t partner) {
     caches_[side].SetFlag(partner, RowCache::kEvicted);
     if (program_.sides[side].is_outer) AddPair(side, partner, kNoRow, watermark_);
   });
@@ -167,12 +107,16 @@ void IntervalJoinCore::PrepareRows(size_t side, const Batch& input, uint32_t beg
   PreparedRows& prepared = prepared_rows_[side];
   prepared.begin = begin;
   prepared.columns = SelectElements(input.columns, program_.sides[side].stored_columns);
+  prepared.key_columns.assign(prepared.columns.begin(),
+                              prepared.columns.begin() + static_cast<ptrdiff_t>(program_.sides[side].key_column_count));
   prepared.times = prepared.columns[program_.sides[side].time_index]->data<Timestamp>();
-  if (begin == 0 || begin + row_count > prepared.loaded_end) LoadSpilledRows(side, input, begin);
   prepared.first_stored_row = cache.Append(prepared.columns, begin, row_count, options_.shares_strings);
   prepared.slots = FindOrInsertKeys(prepared.columns, RowList(begin, row_count));
   rows_until_cleanup_ -= row_count;
-  rows_until_spill_ -= row_count;
+  rows_until_flush_ -= row_count;
+  flushed_rows_[side].runs().ContinueMerges(row_count);
+  LookUpFlushedPartners(side);
+  LookUpFlushedTimers(side);
 }
 
 // A loop over `slots` calls this at each `index`. It loads the lists ahead of it, and their arrays at half the
@@ -197,7 +141,7 @@ std::string IntervalJoinCore::EncodeKey(const ArrivingRow& row) {
 }
 
 int64_t IntervalJoinCore::GetNextPaddingTime() const {
-  return std::min(caches_[kLeftSide].GetNextDueTime(), caches_[kRightSide].GetNextDueTime());
+  return std::min({caches_[kLeftSide].GetNextDueTime(), caches_[kRightSide].GetNextDueTime(), next_return_time_});
 }
 
 bool IntervalJoinCore::HasDuePadding(int64_t watermark) const {
@@ -207,16 +151,32 @@ bool IntervalJoinCore::HasDuePadding(int64_t watermark) const {
 int64_t IntervalJoinCore::FindMarkerLimit(int64_t output_watermark) {
   int64_t limit = output_watermark;
   for (RowCache& cache : caches_) limit = cache.FindTimeBeforeUnmatchedRows(limit);
+  for (const size_t side : {kLeftSide, kRightSide}) {
+    // A queued row at or before the last limit has matched.
+    const int64_t time = flushed_rows_[side].GetNextReturnTime();
+    if (program_.sides[side].is_outer && time != kMaxWatermark)
+      limit = std::min(limit, std::max(time - 1, marker_limit_));
+  }
   LOCKSTEP_CHECK(limit >= marker_limit_, "an interval join has an unmatched row at {}, behind its marker limit {}",
                  limit + 1, marker_limit_);
   return marker_limit_ = limit;
 }
 
 void IntervalJoinCore::PadEvictedRows(size_t max_pair_count, std::optional<int64_t> result_watermark) {
+  while (options_.keeps_order && HasReturningRows()) ReturnFlushedRows();
   if (options_.keeps_order && HasDuePadding(watermark_)) return PadEvictedRowsInOrder(result_watermark.value());
   std::vector<uint32_t> rows;
+  size_t finished_pair_count = listed_pair_count();
   while (HasDuePadding(watermark_) && listed_pair_count() < max_pair_count) {
     const int64_t time = GetNextPaddingTime();
+    if (time == next_return_time_) {
+      if (listed_pair_count() - finished_pair_count > kMaxPairCount) {
+        options_.finish_steps();
+        finished_pair_count = listed_pair_count();
+      }
+      ReturnFlushedRows();
+      continue;
+    }
     const size_t side = caches_[kLeftSide].GetNextDueTime() == time ? kLeftSide : kRightSide;
     rows.clear();
     caches_[side].PopDueRows(max_pair_count - listed_pair_count(), rows);
@@ -287,6 +247,10 @@ void IntervalJoinCore::FlushPairs() {
   };
   if (pairs_.steps.empty()) return;
   flushed_pair_count_ += pairs_.steps.size();
+  for (const size_t side : {kLeftSide, kRightSide}) {
+    if (!paired_entries_[side].empty())
+      caches_[side].SetTransientRows(flushed_rows_[side].DecodeStoredColumns(paired_entries_[side]));
+  }
   if (program_.predicate.has_residual() || program_.sides[kLeftSide].is_outer || program_.sides[kRightSide].is_outer) {
     const std::vector<uint8_t> matches =
         program_.predicate.MatchPairs(pairs_.rows, [&](size_t side, int column, std::span<const uint32_t> rows) {
@@ -303,6 +267,14 @@ void IntervalJoinCore::FlushPairs() {
   }
   if (!pairs_.steps.empty()) consume_results_(pairs_);
   resize_pairs(0);
+  for (const size_t side : {kLeftSide, kRightSide}) {
+    const EntryBuffer entries = std::exchange(paired_entries_[side], {});
+    for (uint32_t row = 0; row < entries.size() && program_.sides[side].is_outer; ++row) {
+      if (caches_[side].HasFlag(row, RowCache::kMatched)) flushed_rows_[side].MarkMatched(entries.GetEntry(row));
+    }
+    caches_[side].SetTransientRows({});
+    min_paired_times_[side] = kMaxWatermark;
+  }
 }
 
 Batch IntervalJoinCore::LoadRows(const RowPairs& pairs) {
@@ -319,11 +291,12 @@ void IntervalJoinCore::FinishSteps() {
   version1_state_.Clear();
   for (const size_t side : {kLeftSide, kRightSide}) {
     caches_[side].FreeExpiredBlocks(watermark_);
+    flushed_rows_[side].AdvanceExpiry(expired_times_[side]);
     PreparedRows& prepared = prepared_rows_[side];
     if (!prepared.has_next_row || !caches_[side].IsStored(prepared.first_stored_row)) prepared = {};
   }
   if (rows_until_cleanup_ <= 0 || (watermark_ == kMaxWatermark && keys_.size() != 0)) RemoveUnusedKeys();
-  MoveToPagesIfNeeded();
+  FlushRowsIfNeeded();
 }
 
 void IntervalJoinCore::ClearLists() {
@@ -333,81 +306,9 @@ void IntervalJoinCore::ClearLists() {
   list_byte_size_ = 0;
 }
 
-size_t IntervalJoinCore::GetListByteSize() const {
-  return keys_.GetByteSize() + key_rows_.capacity() * sizeof(KeyRows) + list_byte_size_;
-}
-
-void IntervalJoinCore::MoveToPagesIfNeeded() {
-  const size_t byte_size =
-      GetListByteSize() + caches_[kLeftSide].movable_byte_size() + caches_[kRightSide].movable_byte_size();
-  if (!ShouldMoveToPages(*options_.pages, byte_size)) return;
-  const size_t capacity = options_.pages->manager()->capacity();
-  if (rows_until_spill_ > 0 && byte_size < capacity / 4) return;
-  const bool has_many_keys = keys_.size() * kMinIndivisibleRowsPerKey > GetMetrics().open_group_count;
-  if (options_.is_divisible && has_many_keys && byte_size <= capacity &&
-      std::ranges::none_of(caches_, &RowCache::HasSpilledRows))
-    return;
-  rows_until_spill_ = 0;
-  ClearLists();
-  for (RowCache& cache : caches_) cache.MoveToPages();
-}
-
-void IntervalJoinCore::LoadSpilledRows(size_t side, const Batch& input, uint32_t begin) {
-  if (std::ranges::none_of(caches_, &RowCache::HasSpilledRows) || watermark_ == kMaxWatermark) return;
-  PreparedRows& prepared = prepared_rows_[side];
-  prepared.streamed_blocks.clear();
-  prepared.loaded_end = std::min(input.row_count, begin + kMaxSearchRowCount);
-  const int64_t expired_time = expired_times_[side];
-  const int64_t previous_time = std::min(expired_time, std::exchange(searched_expired_times_[side], expired_time));
-  prepared.horizon = expired_time + kHorizonFactor * (expired_time - previous_time + 1);
-  const Batch stored_rows = TakeRows({input.row_count, prepared.columns}, MakeRowRange(begin, prepared.loaded_end));
-  const IntervalJoinSide& definition = program_.sides[side];
-  const std::vector<uint32_t> key_hashes = HashJoinKeys(definition, stored_rows.columns, stored_rows.row_count);
-  const std::vector<uint32_t> slots = FindOrInsertKeys(stored_rows.columns, RowList(0, stored_rows.row_count));
-  const auto* times = stored_rows.columns[definition.time_index]->data<Timestamp>();
-  RowDemand demand(stored_rows.row_count, prepared.horizon);
-  int64_t min_time = kMaxWatermark;
-  for (size_t row = 0; row < stored_rows.row_count; ++row) {
-    const RowTimeList& list = key_rows_[slots[row]][side];
-    bool has_later_row = false;
-    list.VisitRowsBackward(kMaxWatermark, [&](int64_t last_time, uint32_t /*row*/) {
-      has_later_row = std::max(last_time, list.GetTimerTime()) > times[row].millis;
-      return false;
-    });
-    demand.AddInputRow(key_hashes[row], slots[row], times[row].millis, has_later_row);
-    min_time = std::min(min_time, times[row].millis);
-  }
-  caches_[side].MarkLaterRows(demand, min_time);
-  LoadSpilledRows(side, demand);
-  demand.SelectPartners(program_.sides[1 - side].reach, definition.reach);
-  LoadSpilledRows(1 - side, demand);
-}
-
-void IntervalJoinCore::LoadSpilledRows(size_t side, RowDemand& demand) {
-  RowCache& cache = caches_[side];
-  cache.FindSpilledRows(demand, watermark_, [&](uint32_t first_row, std::vector<SpilledRow> found_rows) {
-    // A key with half of the rows is likely to have one of three.
-    const size_t min_hot_count = std::max(cache.GetBlockRowCount(first_row) / kHotKeyDivisor, kMinHotKeyRowCount);
-    for (size_t attempt = 0; attempt < 3 && !options_.keeps_order && found_rows.size() >= min_hot_count; ++attempt) {
-      const uint32_t key_hash = found_rows[found_rows.size() * attempt / 3].key_hash;
-      const auto is_streamed = [&](const SpilledRow& row) { return row.key_hash == key_hash && CanBeStreamed(row); };
-      const std::optional<uint32_t> slot = demand.FindSlotWithSharedPartners(key_hash);
-      if (!slot || static_cast<size_t>(std::ranges::count_if(found_rows, is_streamed)) < min_hot_count) continue;
-      prepared_rows_[1 - side].streamed_blocks[*slot].push_back(first_row);
-      std::erase_if(found_rows, is_streamed);
-    }
-    if (found_rows.empty()) return;
-    std::vector<uint32_t> rows(found_rows.size());
-    for (size_t index = 0; index < rows.size(); ++index) rows[index] = first_row + found_rows[index].offset;
-    const std::vector<uint32_t> slots = FindOrInsertKeys(cache.TakeKeys(rows), RowList(0, rows.size()));
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const SpilledRow& found = found_rows[index];
-      demand.RecordFoundRow(found, slots[index]);
-      if (!cache.MarkFound(rows[index])) continue;
-      ++rows_until_spill_;
-      GetCurrentRows(side, slots[index]).InsertRow(found.time, rows[index], found.timer_time, list_byte_size_);
-    }
-  });
+size_t IntervalJoinCore::GetTableByteSize() const {
+  return keys_.GetByteSize() + key_rows_.capacity() * sizeof(KeyRows) + list_byte_size_ +
+         caches_[kLeftSide].GetMetrics().state_bytes + caches_[kRightSide].GetMetrics().state_bytes;
 }
 
 // Runs after as many rows as it has kept, so its cost per row is constant.
@@ -425,12 +326,11 @@ void IntervalJoinCore::RemoveUnusedKeys() {
     if (has_rows) kept_slots.push_back(slot);
   }
   rows_until_cleanup_ = row_counts[kLeftSide] + row_counts[kRightSide] + kMinCleanupRowCount;
-  if (!HasDuePadding(watermark_) && std::ranges::none_of(caches_, &RowCache::HasSpilledRows) &&
-      (caches_[kLeftSide].IsFragmented(row_counts[kLeftSide]) ||
-       caches_[kRightSide].IsFragmented(row_counts[kRightSide]))) {
+  if (!HasDuePadding(watermark_) && (caches_[kLeftSide].IsFragmented(row_counts[kLeftSide]) ||
+                                     caches_[kRightSide].IsFragmented(row_counts[kRightSide]))) {
     ClearLists();
     for (const size_t side : {kLeftSide, kRightSide})
-      caches_[side].Compact(watermark_, [&](const auto& imported) { IndexRows(side, imported, watermark_); });
+      caches_[side].ReleaseBlocks(watermark_, [&](const Batch& rows) { ImportRows(side, rows, watermark_); });
   } else if (kept_slots.size() < keys_.size() * 3 / 4) {
     const size_t old_key_count = keys_.size();
     prepared_rows_ = {};
@@ -440,18 +340,33 @@ void IntervalJoinCore::RemoveUnusedKeys() {
   }
 }
 
+void IntervalJoinCore::ImportRows(size_t side, const Batch& rows, int64_t watermark) {
+  caches_.at(side).ImportRows(rows, watermark, [&](const auto& imported) { IndexRows(side, imported, watermark); });
+}
+
 void IntervalJoinCore::IndexRows(size_t side, const RowCache::ImportedRows& imported, int64_t watermark) {
   const IntervalJoinSide& definition = program_.sides[side];
   const Batch& rows = imported.rows;
-  const std::vector<uint32_t> slots = FindOrInsertKeys(rows.columns, RowList(0, rows.row_count));
   const auto* times = rows.columns[definition.time_index]->data<Timestamp>();
   const auto* eviction_times = rows.columns[definition.stored_types.size()]->data<int64_t>();
-  for (uint32_t row = 0; row < rows.row_count; ++row) {
-    if (eviction_times[row] <= watermark) continue;  // It only awaits its padding.
+  std::vector<uint32_t> cached_rows = MakeRowRange(0, rows.row_count);
+  // The others only await their padding.
+  std::erase_if(cached_rows, [&](uint32_t row) { return eviction_times[row] <= watermark; });
+  if (cached_rows.empty()) return;
+  const std::vector<uint32_t> slots = FindOrInsertKeys(rows.columns, RowList(cached_rows));
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const uint32_t row = cached_rows[index];
     timer_times_[side].AddTime(eviction_times[row]);
-    key_rows_[slots[row]][side].InsertRow(times[row].millis, imported.first_row + row,
-                                          eviction_times[row] - definition.GetExpiryTime(0), list_byte_size_);
+    GetCurrentRows(side, slots[index])
+        .InsertRow(times[row].millis, imported.first_row + row, eviction_times[row] - definition.GetExpiryTime(0),
+                   list_byte_size_);
   }
+  if (rows.columns.size() <= definition.stored_types.size() + RowCache::kSequenceColumn) return;
+  // A flushed row returns to its list after later rows of the same time.
+  std::set<std::pair<uint32_t, int64_t>> ties;
+  for (size_t index = 0; index < slots.size(); ++index) ties.emplace(slots[index], times[cached_rows[index]].millis);
+  for (const auto& [slot, time] : ties)
+    key_rows_[slot][side].SortTiedRows(time, std::bind_front(&RowCache::GetSequenceNumber, &caches_[side]));
 }
 
 void IntervalJoinCore::Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) {
@@ -459,27 +374,35 @@ void IntervalJoinCore::Snapshot(const std::string& header_prefix, BlockIdSequenc
   std::string header = header_prefix + kWatermarkTag;
   ByteWriter(header).Write(watermark_);
   writer.Add(block_ids.GenerateId(), {header});
+  // A restore may flush the caches' rows, which must follow the earlier runs.
+  for (const size_t side : {kLeftSide, kRightSide})
+    flushed_rows_[side].Snapshot(header_prefix + kFlushedRowsTag + static_cast<char>(side), block_ids, writer);
   for (const size_t side : {kLeftSide, kRightSide})
     caches_[side].Snapshot(header_prefix + kRowsTag + static_cast<char>(side), watermark_, block_ids, writer);
 }
 
-void IntervalJoinCore::Restore(char tag, ByteReader& header, const Batch& rows) {
+void IntervalJoinCore::Restore(char tag, ByteReader& header, const StateBlock& block) {
   if (tag == kWatermarkTag) return RaiseWatermark(restored_watermark_ = header.Read<int64_t>());
   const size_t side = header.Read<uint8_t>();
+  if (tag == kFlushedRowsTag) {
+    flushed_rows_.at(side).Restore(header, block, restored_watermark_, timer_times_[side]);
+    return UpdateNextReturnTime();
+  }
+  const Batch& rows = block.rows;
   if (rows.row_count == 0) return;
   if (tag == kVersion1TimersTag) return version1_state_.AddTimers(side, rows);
   LOCKSTEP_CHECK(tag == kRowsTag || tag == kVersion1RowsTag, "a block of an interval join has the tag {}", int{tag});
-  caches_.at(side).ImportRows(tag == kRowsTag ? rows : version1_state_.ConvertRows(side, program_.sides[side], rows),
-                              restored_watermark_,
-                              [&](const auto& imported) { IndexRows(side, imported, restored_watermark_); });
-  MoveToPagesIfNeeded();
+  ImportRows(side, tag == kRowsTag ? rows : version1_state_.ConvertRows(side, program_.sides.at(side), rows),
+             restored_watermark_);
+  rows_until_flush_ -= static_cast<int64_t>(rows.row_count);
+  FlushRowsIfNeeded();
 }
 
 OperatorMetrics IntervalJoinCore::GetMetrics() const {
-  OperatorMetrics metrics{.state_bytes = GetListByteSize()};
+  OperatorMetrics metrics{.state_bytes = GetTableByteSize()};
   for (const size_t side : {kLeftSide, kRightSide}) {
-    metrics += caches_[side].GetMetrics();
-    metrics.state_bytes += timer_times_[side].GetByteSize();
+    metrics += {caches_[side].GetMetrics().open_group_count, timer_times_[side].GetByteSize()};
+    metrics += flushed_rows_[side].GetMetrics();
   }
   return metrics;
 }

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 
 #include "common/bytes.h"
+#include "native/join/flushed_join_rows.h"
+#include "native/join/flushed_row_lookup.h"
 #include "native/join/interval_join_program.h"
 #include "native/join/row_cache.h"
 #include "native/join/row_time_list.h"
@@ -31,8 +31,8 @@ struct JoinResults {
 // that timer and its own expiry time. Neither depends on the watermarks between the key's rows. So timers need not
 // fire: a key's list drops its evicted rows when it is next used.
 //
-// When memory is short, all rows move to pages and the lists are dropped. Before each batch of input, the lists of its
-// keys get back those spilled rows that the batch can observe.
+// When the caches are large or memory is short, their rows are flushed to runs (FlushedJoinRows). A key's timer is then
+// the earlier of its list's and its flushed rows'. Its list has all its expired rows whenever a row takes effect.
 //
 // Which rows are cached does not depend on the residual condition either, so pairs are only listed, and FlushPairs
 // tests them together. A listed row without a partner is emitted with padding if it has not matched by then.
@@ -41,9 +41,9 @@ class IntervalJoinCore {
   struct Options {
     bool keeps_order = false;     // Otherwise the padded rows of one watermark, and rows of equal times, are unordered.
     bool shares_strings = false;  // See RowBlock::Append.
-    // The runtime can spill the state by key group, which is cheaper unless a few keys have most rows.
-    bool is_divisible = false;
     std::shared_ptr<PageAllocator> pages;
+    // Calls FlushPairs and FinishSteps. PadEvictedRows uses it to free the flushed rows that it has padded so far.
+    std::function<void()> finish_steps;
     // Optional, with `keeps_order`. It is called before a timer's padded row is listed, and may call SetStep.
     std::function<void(int64_t timer_time, size_t side, std::string_view key, int64_t row_time)> announce_padding;
   };
@@ -96,9 +96,13 @@ class IntervalJoinCore {
   TimeSet& timer_times(size_t side) { return timer_times_[side]; }
   const std::array<TimeSet, 2>& timer_times() const { return timer_times_; }
 
-  // A lower bound of the eviction times of the rows that timers have yet to pad, or kMaxWatermark.
+  // A lower bound of the eviction times of the rows that timers have yet to pad, and of the expiry times of those that
+  // have yet to return, or kMaxWatermark.
   int64_t GetNextPaddingTime() const;
   bool HasDuePadding(int64_t watermark) const;
+
+  // Whether flushed rows have expired and not returned. AddRow returns all at once, and PadEvictedRows in steps.
+  bool HasReturningRows() const { return next_return_time_ <= std::min(watermark_, kMaxWatermark - 1); }
 
   // Pads rows that timers have evicted, until listed_pair_count() reaches `max_pair_count`. Their watermark is
   // `result_watermark`, or else the greatest one below their eviction time.
@@ -107,6 +111,7 @@ class IntervalJoinCore {
   // Returns MarkerBound::limit for the keys of this core. All pairs must be flushed.
   int64_t FindMarkerLimit(int64_t output_watermark);
 
+  // Includes the returned rows.
   size_t listed_pair_count() const { return flushed_pair_count_ + pairs_.watermarks.size(); }
   void FlushPairs();
 
@@ -119,7 +124,7 @@ class IntervalJoinCore {
 
   // Each header is `header_prefix` and then a tag that is not kExpirationTag.
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer);
-  void Restore(char tag, ByteReader& header, const Batch& rows);
+  void Restore(char tag, ByteReader& header, const StateBlock& block);
 
   OperatorMetrics GetMetrics() const;
 
@@ -136,12 +141,11 @@ class IntervalJoinCore {
     bool has_next_row = false;  // In the batch.
     uint32_t first_stored_row = 0;
     std::vector<ColumnPtr> columns;  // The stored ones of the whole batch.
+    std::vector<ColumnPtr> key_columns;
     const Timestamp* times = nullptr;
     std::vector<uint32_t> slots;
-    uint32_t loaded_end = 0;          // The spilled rows for the batch's rows below this are in the lists,
-    int64_t horizon = kMaxWatermark;  // until the side's expired time exceeds this.
-    // By slot: the first rows of the other side's blocks whose partners of a hot key are read by each row instead.
-    absl::flat_hash_map<uint32_t, std::vector<uint32_t>> streamed_blocks;
+    PartnerLookup flushed_partners;
+    TimerLookup flushed_timers;
   };
 
   void AddPair(size_t side, uint32_t row, uint32_t other_row, int64_t watermark) {
@@ -152,23 +156,34 @@ class IntervalJoinCore {
     if (pairs_.steps.size() == kMaxPairCount) FlushPairs();
   }
 
+  // Fires the key's timer if it is due.
+  RowTimeList& GetCurrentRows(size_t side, uint32_t slot) {
+    RowTimeList& list = key_rows_[slot][side];
+    if (!list.IsEmpty() && list.GetTimerTime() <= expired_times_[side])
+      list.FireTimer(expired_times_[side], list_byte_size_);
+    return list;
+  }
+
   std::vector<uint32_t> FindOrInsertKeys(const std::vector<ColumnPtr>& stored_columns, RowList rows);
   void PrepareRows(size_t side, const Batch& input, uint32_t begin);
   void PrefetchKeys(std::span<const uint32_t> slots, size_t index) const;
-  RowTimeList& GetCurrentRows(size_t side, uint32_t slot);
-  template <typename Visit>
-  void VisitPartners(const ArrivingRow& row, int64_t min_time, int64_t max_time, const Visit& visit);
   ColumnPtr EncodeKeys(size_t side, std::span<const uint32_t> rows);
   void PadEvictedRowsInOrder(int64_t result_watermark);
   bool IsResult(uint32_t left_row, uint32_t right_row, bool is_match);
   void IndexRows(size_t side, const RowCache::ImportedRows& imported, int64_t watermark);
   void RemoveUnusedKeys();
   void ClearLists();
-  void MatchStreamedRows(const ArrivingRow& row);
-  size_t GetListByteSize() const;
-  void MoveToPagesIfNeeded();
-  void LoadSpilledRows(size_t side, const Batch& input, uint32_t begin);
-  void LoadSpilledRows(size_t side, RowDemand& demand);
+  void ImportRows(size_t side, const Batch& rows, int64_t watermark);
+  size_t GetTableByteSize() const;
+
+  // In interval_join_flushing.cpp.
+  void FlushRowsIfNeeded();
+  void LookUpFlushedPartners(size_t side);
+  void LookUpFlushedTimers(size_t side);
+  void MatchFlushedAndListedRows(const ArrivingRow& row);
+  int64_t GetNextReturnTime(size_t side) const;
+  void UpdateNextReturnTime();
+  void ReturnFlushedRows();
 
   const IntervalJoinProgram& program_;
   Options options_;
@@ -178,17 +193,20 @@ class IntervalJoinCore {
   int64_t marker_limit_ = kMinWatermark;  // The last result of FindMarkerLimit.
   std::array<int64_t, 2> expired_times_ = {};
   std::array<RowCache, 2> caches_;
+  std::array<FlushedJoinRows, 2> flushed_rows_;
+  int64_t next_return_time_ = kMaxWatermark;
   std::array<TimeSet, 2> timer_times_;
 
   KeyTable keys_;
   std::vector<KeyRows> key_rows_;  // By slot.
   size_t list_byte_size_ = 0;
   int64_t rows_until_cleanup_;
-  int64_t rows_until_spill_ = 0;  // Amortizes the loading of spilled rows.
-  std::array<int64_t, 2> searched_expired_times_ = {kMaxWatermark, kMaxWatermark};  // At the last LoadSpilledRows.
+  int64_t rows_until_flush_ = 0;  // Amortizes the copying of the rows that a flush leaves.
 
   std::array<PreparedRows, 2> prepared_rows_;
   JoinResults pairs_;
+  std::array<EntryBuffer, 2> paired_entries_;  // The flushed rows of `pairs_`, by their transient number.
+  std::array<int64_t, 2> min_paired_times_ = {kMaxWatermark, kMaxWatermark};
   size_t flushed_pair_count_ = 0;
   int64_t step_ = 0;
 

@@ -60,8 +60,8 @@ class IntervalJoinShard final : public Operator {
         core_(*program_,
               {.keeps_order = options.keeps_order,
                .shares_strings = options.timer_side.has_value(),
-               .is_divisible = options.is_divisible,
                .pages = pages,
+               .finish_steps = [this] { FinishCall(); },
                .announce_padding = std::bind_front(&IntervalJoinShard::LabelPadding, this)},
               [this](const JoinResults& results) { EmitResults(results); }),
         inputs_{PendingJoinRows(sides_[kLeftSide], *pages), PendingJoinRows(sides_[kRightSide], *pages)},
@@ -113,7 +113,7 @@ class IntervalJoinShard final : public Operator {
     ByteReader header(block.header);
     const char tag = header.Read<char>();
     if (tag == kPendingRowsTag) return inputs_.at(header.Read<uint8_t>()).Restore(block.rows);
-    core_.Restore(tag, header, block.rows);
+    core_.Restore(tag, header, block);
   }
 
   OperatorMetrics GetMetrics() const override {
@@ -194,6 +194,10 @@ class IntervalJoinShard final : public Operator {
       PendingJoinRows& input = inputs_[side];
       if (input.rank().watermark > max_watermark) break;
       if (input.rank().watermark > core_.watermark()) RaiseWatermark(input.rank().watermark);
+      if (core_.HasReturningRows()) [[unlikely]] {
+        core_.PadEvictedRows(max_pair_count, std::nullopt);
+        continue;
+      }
       const ArrivingRow row = core_.AddRow(side, input.batch(), input.row());
       const OrderKey& order_key = input.rank().order_key;
       if (row.is_late) [[unlikely]] {
@@ -398,8 +402,7 @@ class ChainedIntervalJoinShard final : public SerialComputation {
  public:
   ChainedIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, bool keeps_order,
                            const std::shared_ptr<PageAllocator>& pages)
-      : shard_(std::move(program), {.is_divisible = true, .is_chained = true, .keeps_order = keeps_order}, pages),
-        core_(shard_.core_) {}
+      : shard_(std::move(program), {.is_chained = true, .keeps_order = keeps_order}, pages), core_(shard_.core_) {}
 
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
     const size_t old_pair_count = StartCall(output);
@@ -432,9 +435,9 @@ class ChainedIntervalJoinShard final : public SerialComputation {
     core_.Snapshot(header_prefix, block_ids, writer);
   }
 
-  void Restore(ByteReader& header, const Batch& rows) override {
+  void Restore(ByteReader& header, const StateBlock& block) override {
     const char tag = header.Read<char>();
-    core_.Restore(tag, header, rows);
+    core_.Restore(tag, header, block);
   }
 
   OperatorMetrics GetMetrics() const override { return core_.GetMetrics(); }

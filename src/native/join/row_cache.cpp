@@ -8,9 +8,6 @@ namespace {
 // A block whose rows are due within this span is queued at once. A longer span is queued by halves.
 constexpr int64_t kMinQueuedSpanMs = 4096;
 
-// The share of the buffer manager's capacity for copies of spilled rows.
-constexpr size_t kCopyDivisor = 16;
-
 bool IsRowNeeded(int64_t eviction_time, int64_t flags, bool is_outer, int64_t watermark) {
   if (eviction_time == kMinWatermark || (flags & RowCache::kEvicted) != 0) return false;
   return eviction_time > watermark || (is_outer && (flags & RowCache::kMatched) == 0);
@@ -18,22 +15,22 @@ bool IsRowNeeded(int64_t eviction_time, int64_t flags, bool is_outer, int64_t wa
 
 }  // namespace
 
-RowCache::RowCache(const IntervalJoinSide& side, PageAllocator& pages, bool lists_matched_rows)
-    : side_(&side),
-      pages_(&pages),
-      lists_matched_rows_(lists_matched_rows),
-      reader_(side.stored_types, pages.manager()->capacity() / kCopyDivisor) {}
+RowCache::RowCache(const IntervalJoinSide& side, bool lists_matched_rows)
+    : side_(&side), lists_matched_rows_(lists_matched_rows), blocks_(1), block_rows_(1) {}
 
-std::shared_ptr<const RowCache::EvictionTimes> RowCache::Contents::LoadEvictionTimes(int64_t reach) const {
-  if (eviction_times) return eviction_times;
-  auto times = std::make_shared_for_overwrite<EvictionTimes>();
-  std::fill_n(times->begin(), rows->row_count(), kMinWatermark);
-  for (const SpilledRow& row : index->LoadRows()) (*times)[row.offset] = row.timer_time + reach + 1;
-  return times;
+uint64_t RowCache::GetSequenceNumber(uint32_t row) const {
+  const Block& block = GetBlock(row);
+  const int64_t number = block.marks.sequence_numbers.empty() ? 0 : block.marks.sequence_numbers[row % kBlockRowCount];
+  return number != 0 ? number : block.first_sequence_number + row % kBlockRowCount;
 }
 
-int64_t RowCache::GetEvictionTime(uint32_t row) const {
-  return (*GetBlock(row).contents.LoadEvictionTimes(side_->reach))[row % kBlockRowCount];
+void RowCache::SetTransientRows(const Batch& rows) {
+  blocks_.front().reset();
+  if (rows.row_count == 0) return;
+  blocks_.front() = std::make_unique<Block>();
+  RowBlock& block = *(blocks_.front()->contents.rows = std::make_shared<RowBlock>(side_->stored_types));
+  block.Append(rows.columns, RowList(0, rows.row_count), /*shares_strings=*/true);
+  block_rows_.front() = &block;
 }
 
 uint32_t RowCache::GetFreeRowCount() const {
@@ -45,6 +42,7 @@ void RowCache::AddBlock() {
     if (blocks_.size() == kNoRow / kBlockRowCount) throw JobError("an interval join cannot hold {} rows", kNoRow);
     free_block_indexes_.push_back(blocks_.size());
     blocks_.emplace_back();
+    block_rows_.emplace_back();
   }
   const uint32_t block_index = block_order_.emplace_back(free_block_indexes_.back());
   free_block_indexes_.pop_back();
@@ -52,17 +50,17 @@ void RowCache::AddBlock() {
   block.contents.rows = std::make_shared<RowBlock>(side_->stored_types);
   block.contents.eviction_times = std::make_shared_for_overwrite<EvictionTimes>();
   block.first_sequence_number = std::exchange(next_sequence_number_, next_sequence_number_ + kBlockRowCount);
-  reader_.SetBlock(block_index, block.contents.rows);
-  movable_byte_size_ += sizeof(EvictionTimes);
+  block_rows_[block_index] = block.contents.rows.get();
+  byte_size_ += sizeof(EvictionTimes);
 }
 
 uint32_t RowCache::Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count, bool shares_strings) {
   if (!HasOpenBlock()) AddBlock();
   Block& block = *blocks_[block_order_.back()];
   const uint32_t offset = block.contents.rows->row_count();
-  movable_byte_size_ -= block.contents.rows->GetByteSize();
+  byte_size_ -= block.contents.rows->GetByteSize();
   block.contents.rows->Append(columns, RowList(begin, row_count), shares_strings);
-  movable_byte_size_ += block.contents.rows->GetByteSize();
+  byte_size_ += block.contents.rows->GetByteSize();
   std::fill_n(block.contents.eviction_times->begin() + offset, row_count, kMinWatermark);
   block.is_changed = true;
   return block_order_.back() * kBlockRowCount + offset;
@@ -85,62 +83,6 @@ std::vector<ColumnPtr> RowCache::TakeKeys(std::span<const uint32_t> rows) {
   return keys;
 }
 
-void RowCache::MoveToPages() {
-  for (const uint32_t block_index : block_order_) {
-    Contents& contents = blocks_[block_index]->contents;
-    blocks_[block_index]->is_found = std::vector<bool>();
-    if (contents.index) continue;
-    const Batch rows = contents.rows->GetRows();
-    const std::vector<uint32_t> key_hashes = HashJoinKeys(*side_, rows.columns, rows.row_count);
-    const auto* times = rows.columns[side_->time_index]->data<Timestamp>();
-    std::vector<SpilledRow> spilled_rows;
-    spilled_rows.reserve(rows.row_count);
-    for (uint32_t offset = 0; offset < rows.row_count; ++offset) {
-      const int64_t eviction_time = (*contents.eviction_times)[offset];
-      if (eviction_time == kMinWatermark) continue;
-      spilled_rows.push_back(
-          {times[offset].millis, eviction_time - side_->GetExpiryTime(0), key_hashes[offset], offset});
-    }
-    contents = {contents.rows->CopyToPage(*pages_), nullptr, std::make_shared<SpilledRowIndex>(spilled_rows, *pages_)};
-    reader_.SetBlock(block_index, contents.rows);
-  }
-  UpdateSizes();
-}
-
-void RowCache::MarkLaterRows(RowDemand& demand, int64_t min_input_time) const {
-  for (const uint32_t block_index : block_order_) {
-    if (const auto& index = blocks_[block_index]->contents.index) index->MarkLaterRows(demand, min_input_time);
-  }
-}
-
-// The oldest blocks come first, because their timers make later ones unnecessary.
-void RowCache::FindSpilledRows(const RowDemand& demand, int64_t watermark,
-                               const std::function<void(uint32_t first_row, std::vector<SpilledRow> rows)>& visit) {
-  for (const uint32_t block_index : block_order_) {
-    const Block& block = *blocks_[block_index];
-    if (!block.contents.index) continue;
-    std::vector<SpilledRow> rows = block.contents.index->FindRows(demand, side_->GetExpiration(watermark));
-    std::erase_if(rows, [&](const SpilledRow& row) { return (block.marks.GetFlags(row.offset) & kEvicted) != 0; });
-    if (!rows.empty()) visit(block_index * kBlockRowCount, std::move(rows));
-  }
-}
-
-std::vector<SpilledRow> RowCache::LoadUnfoundRows(uint32_t first_row) const {
-  if (!IsStored(first_row) || !GetBlock(first_row).contents.index) return {};
-  const Block& block = GetBlock(first_row);
-  std::vector<SpilledRow> rows = block.contents.index->LoadRows();
-  if (!block.is_found.empty()) std::erase_if(rows, [&](const SpilledRow& row) { return block.is_found[row.offset]; });
-  return rows;
-}
-
-bool RowCache::MarkFound(uint32_t row) {
-  Block& block = GetBlock(row);
-  block.is_found.resize(block.contents.rows->row_count());
-  const bool is_new = !block.is_found[row % kBlockRowCount];
-  block.is_found[row % kBlockRowCount] = true;
-  return is_new;
-}
-
 void RowCache::PopDueRows(size_t max_count, std::vector<uint32_t>& rows) {
   const int64_t time = GetNextDueTime();
   if (min_unqueued_time_ == time) QueueNextRows();
@@ -155,9 +97,8 @@ void RowCache::QueueNextRows() {
     if (block.min_unqueued_time == time) {
       block.queued_until = time + std::max((block.max_eviction_time - time) / 2, kMinQueuedSpanMs);
       block.min_unqueued_time = kMaxWatermark;
-      const std::shared_ptr<const EvictionTimes> eviction_times = block.contents.LoadEvictionTimes(side_->reach);
       for (uint32_t offset = 0; offset < block.contents.rows->row_count(); ++offset) {
-        const int64_t eviction_time = (*eviction_times)[offset];
+        const int64_t eviction_time = (*block.contents.eviction_times)[offset];
         if (eviction_time < time || (block.marks.GetFlags(offset) & skipped_flags) != 0) continue;
         ScheduleRow(block, block_index * kBlockRowCount + offset, eviction_time);
       }
@@ -168,17 +109,11 @@ void RowCache::QueueNextRows() {
 
 int64_t RowCache::FindMinUnmatchedTime(const Block& block) const {
   int64_t min_time = kMaxWatermark;
-  const auto visit_row = [&](uint32_t offset, int64_t time) {
-    if ((block.marks.GetFlags(offset) & kMatched) == 0) min_time = std::min(min_time, time);
-  };
-  if (block.contents.index) {
-    for (const SpilledRow& row : block.contents.index->LoadRows()) visit_row(row.offset, row.time);
-    return min_time;
-  }
   const Batch rows = block.contents.rows->GetRows();
   const auto* times = rows.columns[side_->time_index]->data<Timestamp>();
   for (uint32_t offset = 0; offset < rows.row_count; ++offset) {
-    if ((*block.contents.eviction_times)[offset] != kMinWatermark) visit_row(offset, times[offset].millis);
+    if ((*block.contents.eviction_times)[offset] != kMinWatermark && (block.marks.GetFlags(offset) & kMatched) == 0)
+      min_time = std::min(min_time, times[offset].millis);
   }
   return min_time;
 }
@@ -195,14 +130,12 @@ int64_t RowCache::FindTimeBeforeUnmatchedRows(int64_t max_time) {
 
 void RowCache::FreeExpiredBlocks(int64_t watermark) {
   const int64_t max_time = std::min(watermark, GetNextDueTime() - 1);
-  reader_.DiscardCopies();
   std::erase_if(block_order_, [&](uint32_t block_index) {
     std::unique_ptr<Block>& block = blocks_[block_index];
     if (block->max_eviction_time > max_time) return false;
     block->cached_row_count = 0;
     if (!block->contents.rows->IsFull() && watermark != kMaxWatermark) return false;
     block.reset();
-    reader_.SetBlock(block_index, nullptr);
     free_block_indexes_.push_back(block_index);
     return true;
   });
@@ -210,30 +143,22 @@ void RowCache::FreeExpiredBlocks(int64_t watermark) {
 }
 
 void RowCache::UpdateSizes() {
-  stored_row_count_ = cached_row_count_ = movable_byte_size_ = page_byte_size_ = fixed_byte_size_ = 0;
+  stored_row_count_ = cached_row_count_ = byte_size_ = 0;
   for (const uint32_t block_index : block_order_) {
     const Block& block = *blocks_[block_index];
     const Contents& contents = block.contents;
     stored_row_count_ += contents.rows->row_count();
     cached_row_count_ += block.cached_row_count;
-    fixed_byte_size_ += sizeof(Block) + block.marks.flags.size();
-    if (contents.index) {
-      page_byte_size_ += contents.rows->GetByteSize() + contents.index->GetByteSize();
-    } else {
-      movable_byte_size_ += contents.rows->GetByteSize() + sizeof(EvictionTimes);
-    }
+    byte_size_ += sizeof(Block) + block.marks.flags.size() + block.marks.sequence_numbers.size() * sizeof(int64_t) +
+                  contents.rows->GetByteSize() + sizeof(EvictionTimes);
   }
 }
 
-OperatorMetrics RowCache::GetMetrics() const {
-  return {cached_row_count_, movable_byte_size_ + page_byte_size_ + fixed_byte_size_ + due_rows_.GetByteSize(),
-          page_byte_size_};
-}
+OperatorMetrics RowCache::GetMetrics() const { return {cached_row_count_, byte_size_ + due_rows_.GetByteSize()}; }
 
 std::function<Batch()> RowCache::PrepareExport(const Block& block, int64_t watermark) const {
-  return [contents = block.contents, marks = block.marks, is_outer = side_->is_outer, reach = side_->reach, watermark] {
-    const std::shared_ptr<const RowBlock> rows = RowBlock::Load(contents.rows);
-    const std::shared_ptr<const EvictionTimes> eviction_times = contents.LoadEvictionTimes(reach);
+  return [contents = block.contents, marks = block.marks, is_outer = side_->is_outer, watermark] {
+    const auto& [rows, eviction_times] = contents;
     std::vector<uint32_t> offsets;
     std::vector<int64_t> times;
     std::vector<int64_t> flags;
@@ -250,6 +175,8 @@ std::function<Batch()> RowCache::PrepareExport(const Block& block, int64_t water
     }
     Batch batch = lockstep::TakeRows(rows->GetRows(), offsets);
     batch.columns.insert(batch.columns.end(), {MakeBigIntColumn(times), MakeBigIntColumn(flags), std::move(ids)});
+    if (!marks.sequence_numbers.empty())
+      batch.columns.push_back(lockstep::TakeRows(*MakeBigIntColumn(marks.sequence_numbers), offsets));
     return batch;
   };
 }
@@ -273,7 +200,8 @@ void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCall
   };
   std::vector<uint32_t> needed_rows;
   for (uint32_t row = 0; row < rows.row_count; ++row) {
-    if (IsRowNeeded(get_integer(0, row), get_integer(1, row), side_->is_outer, watermark)) needed_rows.push_back(row);
+    if (IsRowNeeded(get_integer(kEvictionTimeColumn, row), get_integer(kFlagsColumn, row), side_->is_outer, watermark))
+      needed_rows.push_back(row);
   }
   for (std::span<const uint32_t> remaining_rows = needed_rows; !remaining_rows.empty();) {
     const auto source_rows = remaining_rows.first(std::min<size_t>(GetFreeRowCount(), remaining_rows.size()));
@@ -281,10 +209,16 @@ void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCall
     const Batch part = lockstep::TakeRows(rows, source_rows);
     const uint32_t first_row = Append(part.columns, 0, part.row_count, /*shares_strings=*/false);
     for (uint32_t row = first_row; const uint32_t source_row : source_rows) {
-      CacheRow(row, rows.columns[side_->time_index]->data<Timestamp>()[source_row].millis, get_integer(0, source_row));
-      if (const int64_t flags = get_integer(1, source_row); flags != 0) SetFlag(row, flags);
-      const std::string_view id = rows.columns.back()->data<StringRef>()[source_row].view();
+      CacheRow(row, rows.columns[side_->time_index]->data<Timestamp>()[source_row].millis,
+               get_integer(kEvictionTimeColumn, source_row));
+      if (const int64_t flags = get_integer(kFlagsColumn, source_row); flags != 0) SetFlag(row, flags);
+      const std::string_view id = rows.columns[column_count + kIdColumn]->data<StringRef>()[source_row].view();
       if (!id.empty()) SetRowId(row, std::string(id));
+      if (rows.columns.size() > column_count + kSequenceColumn) {
+        std::vector<int64_t>& numbers = GetBlock(row).marks.sequence_numbers;
+        numbers.resize(kBlockRowCount);
+        numbers[row % kBlockRowCount] = get_integer(kSequenceColumn, source_row);
+      }
       ++row;
     }
     cached_row_count_ += part.row_count;
@@ -292,11 +226,11 @@ void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCall
   }
 }
 
-void RowCache::Compact(int64_t watermark, const ImportCallback& on_import) {
-  RowCache old_cache = std::exchange(*this, RowCache(*side_, *pages_, lists_matched_rows_));
+void RowCache::ReleaseBlocks(int64_t watermark, const std::function<void(const Batch& rows)>& consume) {
+  RowCache old_cache = std::exchange(*this, RowCache(*side_, lists_matched_rows_));
   for (const uint32_t block_index : old_cache.block_order_) {
     const std::unique_ptr<Block> block = std::move(old_cache.blocks_[block_index]);
-    ImportRows(PrepareExport(*block, watermark)(), watermark, on_import);
+    consume(PrepareExport(*block, watermark)());
   }
 }
 

@@ -9,9 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "native/join/block_reader.h"
 #include "native/join/interval_join_program.h"
-#include "native/join/spilled_row_index.h"
 #include "native/operator.h"
 #include "native/row_block.h"
 #include "native/row_store.h"
@@ -19,8 +17,8 @@
 
 namespace lockstep {
 
-// The rows of one side of an interval join, each with its eviction time: that of the timer which will remove it. Rows
-// expire roughly in order of arrival, so they are stored in blocks that are spilled and freed whole. Not thread-safe.
+// The unflushed rows of one side of an interval join, each with its eviction time: that of the timer which will remove
+// it. Rows expire roughly in order of arrival, so they are stored in blocks that are freed whole. Not thread-safe.
 class RowCache {
  public:
   enum Flag : uint8_t {
@@ -29,16 +27,20 @@ class RowCache {
     kDeferred = 4,  // Only the ExpirationResolver knows whether it is evicted.
   };
 
+  // An exported block has the stored columns, and then these. The last is optional, and 0 for a row that no flush has
+  // numbered.
+  enum ExtraColumn : uint8_t { kEvictionTimeColumn, kFlagsColumn, kIdColumn, kSequenceColumn };
+
   // The rows that one call has imported.
   struct ImportedRows {
     uint32_t first_row = 0;
-    const Batch& rows;  // The stored columns, and then the eviction times.
+    const Batch& rows;  // With the columns of an exported block.
   };
   using ImportCallback = std::function<void(const ImportedRows& imported)>;
 
-  // `side` and `pages` must outlive the cache. With `lists_matched_rows`, PopDueRows also returns rows that have
+  // `side` must outlive the cache. With `lists_matched_rows`, PopDueRows also returns rows that have
   // matched.
-  RowCache(const IntervalJoinSide& side, PageAllocator& pages, bool lists_matched_rows);
+  RowCache(const IntervalJoinSide& side, bool lists_matched_rows);
 
   // How many rows the next Append can take.
   uint32_t GetFreeRowCount() const;
@@ -56,7 +58,7 @@ class RowCache {
     ScheduleRow(block, row, eviction_time);
   }
 
-  int64_t GetEvictionTime(uint32_t row) const;
+  int64_t GetEvictionTime(uint32_t row) const { return (*GetBlock(row).contents.eviction_times)[row % kBlockRowCount]; }
 
   bool HasFlag(uint32_t row, Flag flag) const {
     return (GetBlock(row).marks.GetFlags(row % kBlockRowCount) & flag) != 0;
@@ -74,33 +76,17 @@ class RowCache {
   std::string_view GetRowId(uint32_t row) const;
   void SetRowId(uint32_t row, std::string id);
 
-  // Ascends with the order in which rows were stored.
-  uint64_t GetSequenceNumber(uint32_t row) const { return GetBlock(row).first_sequence_number + row % kBlockRowCount; }
+  // Ascends with the order in which the rows of one key have arrived.
+  uint64_t GetSequenceNumber(uint32_t row) const;
+
+  // Gives at most RowBlock::kMaxRowCount flushed rows the numbers from 0 on, until the next call. They are not cached.
+  void SetTransientRows(const Batch& rows);
 
   // Returns a stored column with its own strings. kNoRow gives NULL.
-  ColumnPtr TakeRows(size_t stored_index, std::span<const uint32_t> rows) {
-    return reader_.TakeRows(stored_index, rows);
+  ColumnPtr TakeRows(size_t stored_index, std::span<const uint32_t> rows) const {
+    return TakeBlockRows(block_rows_, side_->stored_types[stored_index], stored_index, rows);
   }
   std::vector<ColumnPtr> TakeKeys(std::span<const uint32_t> rows);
-
-  // Moves all blocks to pages. The caller forgets their rows, and FindSpilledRows gives it those that it needs again.
-  void MoveToPages();
-  bool HasSpilledRows() const { return reader_.HasPagedBlocks(); }
-  size_t movable_byte_size() const { return movable_byte_size_; }
-
-  // As in SpilledRowIndex, for all blocks.
-  void MarkLaterRows(RowDemand& demand, int64_t min_input_time) const;
-
-  // Calls `visit(first_row, rows)` for each block with rows that `demand` needs and that are cached at `watermark`.
-  void FindSpilledRows(const RowDemand& demand, int64_t watermark,
-                       const std::function<void(uint32_t first_row, std::vector<SpilledRow> rows)>& visit);
-
-  // Returns false if it has been called for the spilled `row` since MoveToPages.
-  bool MarkFound(uint32_t row);
-
-  // Returns the rows of the block with `first_row` that are not marked, or none if it is no longer spilled.
-  std::vector<SpilledRow> LoadUnfoundRows(uint32_t first_row) const;
-  uint32_t GetBlockRowCount(uint32_t first_row) const { return GetBlock(first_row).contents.rows->row_count(); }
 
   // A lower bound of the eviction times of the rows that PopDueRows will return, or kMaxWatermark.
   int64_t GetNextDueTime() const { return std::min(due_rows_.GetNextTime(), min_unqueued_time_); }
@@ -121,13 +107,12 @@ class RowCache {
     return stored_row_count_ > 4 * live_row_count + 4 * size_t{kBlockRowCount};
   }
 
-  // Moves the rows that are needed at `watermark` to new blocks.
-  void Compact(int64_t watermark, const ImportCallback& on_import);
+  // Empties the cache, and then passes the rows that are needed at `watermark` to `consume`, in exported blocks.
+  void ReleaseBlocks(int64_t watermark, const std::function<void(const Batch& rows)>& consume);
 
-  // A block has the stored columns, and then the eviction times, the flags and the ids.
   void Snapshot(const std::string& header, int64_t watermark, BlockIdSequence& block_ids, StateWriter& writer);
 
-  // Stores those rows of a block of a snapshot that are needed at the snapshot's `watermark`.
+  // Stores those rows of an exported block that are needed at `watermark`.
   void ImportRows(const Batch& rows, int64_t watermark, const ImportCallback& on_import);
 
   // The count includes the expired rows of blocks that have cached ones.
@@ -138,25 +123,22 @@ class RowCache {
 
   using EvictionTimes = std::array<int64_t, kBlockRowCount>;  // kMinWatermark for a row that was never cached.
 
-  // It does not change once `rows` is full and a call of the operator has ended. One of the last two is null.
+  // It does not change once `rows` is full and a call of the operator has ended.
   struct Contents {
     std::shared_ptr<RowBlock> rows;
     std::shared_ptr<EvictionTimes> eviction_times;
-    std::shared_ptr<const SpilledRowIndex> index;
-
-    std::shared_ptr<const EvictionTimes> LoadEvictionTimes(int64_t reach) const;
   };
 
   struct Marks {
     std::vector<uint8_t> flags;  // Empty if none is set.
     std::map<uint32_t, std::string> ids;
+    std::vector<int64_t> sequence_numbers;  // Empty if no flush has numbered a row.
 
     uint8_t GetFlags(uint32_t offset) const { return flags.empty() ? 0 : flags[offset]; }
   };
 
   struct Block {
     Contents contents;
-    std::vector<bool> is_found;  // See MarkFound.
     int64_t max_eviction_time = kMinWatermark;
     int64_t queued_until = kMinWatermark;  // Rows up to this eviction time are, or were, in `due_rows_`.
     int64_t min_unqueued_time = kMaxWatermark;
@@ -185,21 +167,18 @@ class RowCache {
   std::function<Batch()> PrepareExport(const Block& block, int64_t watermark) const;
 
   const IntervalJoinSide* side_;
-  PageAllocator* pages_;
   bool lists_matched_rows_;
-  std::vector<std::unique_ptr<Block>> blocks_;
-  BlockReader reader_;
-  std::vector<uint32_t> block_order_;  // The indexes of the blocks that are not null, from the oldest.
+  std::vector<std::unique_ptr<Block>> blocks_;  // The first has the transient rows.
+  std::vector<const RowBlock*> block_rows_;
+  std::vector<uint32_t> block_order_;  // The indexes of the other blocks that are not null, from the oldest.
   std::vector<uint32_t> free_block_indexes_;
-  uint64_t next_sequence_number_ = 0;
+  uint64_t next_sequence_number_ = uint64_t{1} << 62;  // Above the numbers of flushes.
   // Rows enter the queue shortly before they are due, when most have matched and need no timer.
   TimerQueue due_rows_;
   int64_t min_unqueued_time_ = kMaxWatermark;
   size_t stored_row_count_ = 0;
   size_t cached_row_count_ = 0;
-  size_t movable_byte_size_ = 0;
-  size_t page_byte_size_ = 0;
-  size_t fixed_byte_size_ = 0;
+  size_t byte_size_ = 0;
 };
 
 }  // namespace lockstep

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <utility>
+#include <vector>
 
 namespace lockstep {
 
@@ -27,8 +28,9 @@ class RowTimeList {
   bool IsEmpty() const { return state_.count == 0; }
   size_t GetRowCount() const { return IsTree() ? GetTree()->entries.size() : state_.count; }
 
-  // For both, the list must not be empty.
+  // For these, the list must not be empty.
   int64_t GetFirstTime() const { return IsTree() ? GetTree()->entries.begin()->time : GetEntries().front().time; }
+  int64_t GetLastTime() const { return IsTree() ? GetTree()->entries.rbegin()->time : GetEntries().back().time; }
   int64_t GetTimerTime() const { return IsInline() ? state_.entry.time : state_.allocation.header->time; }
 
   // Starts to load the timer, and the first and the last row.
@@ -59,6 +61,19 @@ class RowTimeList {
   void FireTimer(int64_t max_time, size_t& byte_size) {
     RemoveRows(max_time, byte_size);
     if (!IsInline()) state_.allocation.header->time = GetFirstTime();
+  }
+
+  // Orders the rows with `time` by `get_rank(row)`.
+  template <typename GetRank>
+  void SortTiedRows(int64_t time, const GetRank& get_rank) {
+    const auto sort_range = [&](auto range) {
+      if (range.first == range.second || std::next(range.first) == range.second) return;
+      std::vector<Entry> entries(range.first, range.second);
+      std::ranges::sort(entries, {}, [&](const Entry& entry) { return get_rank(entry.row); });
+      for (const Entry& entry : entries) const_cast<Entry&>(*range.first++).row = entry.row;
+    };
+    if (IsTree()) return sort_range(GetTree()->entries.equal_range({time}));
+    sort_range(std::equal_range(GetEntries().begin(), GetEntries().end(), Entry{time}));
   }
 
   // Calls `visit(time, row)` for the rows with a time from `min_time` to `max_time`.

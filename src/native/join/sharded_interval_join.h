@@ -25,9 +25,8 @@ inline constexpr int kJoinMessageOutput = 1;
 struct JoinShardOptions {
   bool needs_watermarks = true;      // Otherwise the results have no order columns.
   std::optional<size_t> timer_side;  // Its rows come from CreateReorderingOperator, with their sort keys.
-  bool is_divisible = false;  // The runtime spills the shard by key group, so it need only spill hot keys itself.
-  bool is_chained = false;    // See CreateChainedIntervalJoinShard.
-  bool keeps_order = false;   // Only in a chain.
+  bool is_chained = false;           // See CreateChainedIntervalJoinShard.
+  bool keeps_order = false;          // Only in a chain.
 };
 
 // Its two inputs are ordered.

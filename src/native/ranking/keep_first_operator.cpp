@@ -249,7 +249,7 @@ class KeepFirstOperator final : public Operator {
       revocations.columns.push_back(rows.columns.back());
       EntryBuffer entries;
       entries.AddRows(revocations, deduplicate_.key_columns.size());
-      key_runs_.AddRun(std::move(entries));
+      key_runs_.AddRun(entries);
     }
     const std::span<const ColumnPtr> columns(key_end, rows.columns.end() - 1);
     const auto* times = columns[deduplicate_.time_column]->data<Timestamp>();
@@ -297,7 +297,7 @@ class KeepFirstOperator final : public Operator {
     keys_ = std::move(kept_keys);
     candidate_rows_ = std::move(kept_rows);
     flushed_key_count_ = written_key_count_ = 0;
-    key_runs_.AddRun(std::move(entries));
+    key_runs_.AddRun(entries);
   }
 
   // Follows FlushKeys, and empties the table.
@@ -318,7 +318,7 @@ class KeepFirstOperator final : public Operator {
     candidates_ = std::vector<Candidate>();
     timers_ = {};
     current_count_ = 0;
-    candidate_queue_.AddRun(std::move(entries));
+    candidate_queue_.AddRun(entries);
   }
 
   // The caller appends the candidate's row to `store_`.

@@ -137,7 +137,8 @@ class TemporalJoinComputation final : public SerialComputation {
     spilled_.Snapshot(header_prefix + kSpilledTag, block_ids, writer);
   }
 
-  void Restore(ByteReader& header, const Batch& rows) override {
+  void Restore(ByteReader& header, const StateBlock& block) override {
+    const Batch& rows = block.rows;
     const char tag = header.Read<char>();
     if (tag == kWatermarkTag) {
       watermark_ = header.Read<int64_t>();

@@ -70,6 +70,16 @@ class EntryBuffer {
     }
   }
 
+  // Calls `is_kept(entry)` for each entry in order, and removes those for which it returns false.
+  template <typename IsKept>
+  void KeepEntries(const IsKept& is_kept) {
+    size_t kept_count = 0;
+    VisitEntries([&](const RunEntry& entry) {
+      if (is_kept(entry)) records_[kept_count++] = entry.key.data() - sizeof(Header);
+    });
+    records_.resize(kept_count);
+  }
+
   // Both are stable.
   void SortByHashAndTime();
   void SortByTime();

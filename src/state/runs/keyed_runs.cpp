@@ -61,7 +61,7 @@ void FoldFilters(const std::vector<SegmentPtr>& segments, double share) {
 
 }  // namespace
 
-void KeyedRuns::AddRun(EntryBuffer entries) {
+void KeyedRuns::AddRun(EntryBuffer& entries) {
   if (entries.empty()) return;
   entries.SortByHashAndTime();
   SegmentWriter writer(pages_, /*is_sorted_by_hash=*/true);

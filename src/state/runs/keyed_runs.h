@@ -27,7 +27,8 @@ class KeyedRuns {
   const RunsSize& size() const { return size_; }
   int64_t max_time() const { return max_time_; }  // No entry has a greater time.
 
-  void AddRun(EntryBuffer entries);
+  // It reorders `entries`.
+  void AddRun(EntryBuffer& entries);
 
   // Calls `visit` with the entries of each probe, run by run from the oldest, and by time within a run. It may lower
   // the probe's `max_time`, to end the search or to narrow it. The reads of all probes overlap.

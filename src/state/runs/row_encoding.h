@@ -33,6 +33,14 @@ size_t GetMaxEncodedSize(std::span<const ColumnPtr> columns, size_t row);
 // Returns the end of the row's bytes.
 char* EncodeRow(std::span<const ColumnPtr> columns, size_t row, char* output);
 
+// `row` starts with more than `field_index` BIGINT fields that are not NULL.
+inline int64_t DecodeIntegerField(std::string_view row, int field_index) {
+  for (; field_index != 0; --field_index) row.remove_prefix(row.front());
+  uint64_t value = 0;
+  for (int index = row.front() - 1; index != 0; --index) value = value << 8 | static_cast<uint8_t>(row[index]);
+  return static_cast<int64_t>(value);
+}
+
 // Returns the leading fields of `rows` as columns with their own strings.
 std::vector<ColumnPtr> DecodeRows(std::span<const DataType> types, std::vector<std::string_view> rows);
 

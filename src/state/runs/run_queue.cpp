@@ -24,7 +24,7 @@ void RunQueue::AddSlice(int64_t next_time, Slice slice) {
   slices_.emplace(std::pair(next_time, next_slice_number_--), std::move(slice));
 }
 
-void RunQueue::AddRun(EntryBuffer entries) {
+void RunQueue::AddRun(EntryBuffer& entries) {
   entries.SortByTime();
   SegmentWriter writer(pages_, /*is_sorted_by_hash=*/false);
   KeyGroupRange key_groups{kKeyGroupCount, 0};

@@ -21,7 +21,8 @@ class RunQueue {
   // A lower bound of the entries' times, or kMaxWatermark if the queue is empty.
   int64_t GetNextTime() const { return IsEmpty() ? kMaxWatermark : slices_.begin()->first.first; }
 
-  void AddRun(EntryBuffer entries);
+  // It reorders `entries`.
+  void AddRun(EntryBuffer& entries);
 
   // Removes the next entries with a time up to `max_time`: at most `max_count`, and about a segment's size. Among equal
   // times, those of a later run come first. It makes progress even if the result is empty.
