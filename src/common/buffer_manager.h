@@ -75,7 +75,7 @@ enum class MemoryUse : uint8_t {
   kTables,       // The mutable state of operators, which their shards convert to pages when GetTableLimit requires it.
   kInput,        // Decompressors and fetched records.
   kRunMetadata,  // The filters and block indexes of immutable runs.
-  kUnfoldedFilters,  // What those filters would take without a limit. It is not charged to the budget.
+  kFullFilters,  // What those filters would take without a limit. It is not charged to the budget.
 };
 
 // Thread-safe. Create it with std::make_shared; pages and reservations keep it alive.

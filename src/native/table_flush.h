@@ -1,9 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
+#include "common/buffer_manager.h"
 #include "native/operator.h"
-#include "native/row_block.h"
 #include "native/row_store.h"
 #include "state/runs/run_snapshot.h"
 
@@ -15,7 +16,9 @@ inline constexpr size_t kMaxUnflushedBytes = size_t{64} << 20;
 
 // `flushable_bytes` is the part of `table_bytes` that a flush would write. It holds a copy of those meanwhile.
 inline bool ShouldFlushTable(const PageAllocator& pages, size_t table_bytes, size_t flushable_bytes) {
-  return flushable_bytes > kMaxUnflushedBytes || ShouldMoveToPages(pages, 2 * table_bytes);
+  const size_t limit = pages.manager()->GetTableLimit();
+  const size_t used_bytes = std::max(pages.manager()->GetReservedBytes(MemoryUse::kTables), table_bytes);
+  return flushable_bytes > kMaxUnflushedBytes || (used_bytes + 2 * table_bytes > limit && table_bytes > limit / 128);
 }
 
 // Runs charge their own memory to the BufferManager.

@@ -176,7 +176,7 @@ TEST(KeyedRunsTest, FiltersShrinkToFitTheCapacity) {
   const auto pages = CreatePages(kCapacity);
   KeyedRuns runs(pages);
   for (uint64_t number = 0; number < 200000; number += 10000) AddKeys(number, 10000, kMaxWatermark, runs);
-  EXPECT_GT(pages->manager()->GetReservedBytes(MemoryUse::kUnfoldedFilters), 2 * kCapacity);
+  EXPECT_GT(pages->manager()->GetReservedBytes(MemoryUse::kFullFilters), 2 * kCapacity);
   EXPECT_LT(pages->manager()->GetReservedBytes(MemoryUse::kRunMetadata), kCapacity * 4 / 5);
   for (uint64_t number = 0; number < 220000; number += 97) ASSERT_EQ(CountMatches(number, runs), number < 200000);
 }

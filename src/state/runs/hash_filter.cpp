@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kBitsPerHash = 20;
 constexpr size_t kPrefetchDistance = 16;
 
-using Lanes = uint32_t __attribute__((vector_size(32), may_alias));
+using Lanes = uint32_t __attribute__((vector_size(32)));
+using UnalignedLanes [[gnu::aligned(4), gnu::may_alias]] = Lanes;
 
 // The hashes of a filter share their high bits, and their low 16 bits are 0.
 LOCKSTEP_INLINE inline uint64_t MixHash(uint64_t hash) { return (hash >> 16) * 0x9e3779b97f4a7c15; }
@@ -30,33 +31,35 @@ LOCKSTEP_INLINE inline void SetBits(uint64_t hash, Lanes& lanes) {
 }  // namespace
 
 HashFilter::HashFilter(std::span<const uint64_t> hashes)
-    : blocks_(hashes.size() * kBitsPerHash / (8 * sizeof(Block)) + 1), unfolded_block_count_(blocks_.size()) {
-  RunVectorized([hashes, blocks = reinterpret_cast<Lanes*>(blocks_.data()), count = blocks_.size()]() LOCKSTEP_INLINE {
-    for (const uint64_t hash : hashes) SetBits(hash, blocks[GetBlockIndex(hash, count)]);
+    : HashFilter(hashes.size() * kBitsPerHash / (8 * sizeof(Lanes)) + 1, kMaxLaneCount) {
+  RunVectorized([hashes, lanes = lanes_.data(), count = block_count_]() LOCKSTEP_INLINE {
+    for (const uint64_t hash : hashes) {
+      Lanes bits{};
+      SetBits(hash, bits);
+      reinterpret_cast<UnalignedLanes*>(lanes)[GetBlockIndex(hash, count)] |= bits;
+    }
   });
 }
 
-HashFilter::HashFilter(std::string_view bytes)
-    : blocks_(bytes.size() / sizeof(Block)), unfolded_block_count_(blocks_.size()) {
-  LOCKSTEP_CHECK(!bytes.empty() && bytes.size() % sizeof(Block) == 0, "a filter has {} bytes", bytes.size());
-  bytes.copy(reinterpret_cast<char*>(blocks_.data()), bytes.size());
+HashFilter::HashFilter(std::string_view bytes) : HashFilter(bytes.size() / sizeof(Lanes), kMaxLaneCount) {
+  LOCKSTEP_CHECK(!bytes.empty() && bytes.size() % sizeof(Lanes) == 0, "a filter has {} bytes", bytes.size());
+  bytes.copy(reinterpret_cast<char*>(lanes_.data()), bytes.size());
 }
 
-HashFilter HashFilter::Fold() const {
-  HashFilter folded;
-  folded.unfolded_block_count_ = unfolded_block_count_;
-  folded.fold_count_ = fold_count_ + 1;
-  folded.blocks_.resize((blocks_.size() + 1) / 2);
-  for (size_t index = 0; index < blocks_.size(); ++index) {
-    reinterpret_cast<Lanes&>(folded.blocks_[index / 2]) |= reinterpret_cast<const Lanes&>(blocks_[index]);
+HashFilter HashFilter::KeepLanes(size_t lane_count) const {
+  LOCKSTEP_CHECK(lane_count <= lane_count_, "a filter keeps {} of {} lanes", lane_count, lane_count_);
+  HashFilter result(block_count_, lane_count);
+  for (size_t index = 0; index < block_count_; ++index) {
+    std::memcpy(&result.lanes_[index * lane_count], &lanes_[index * lane_count_], sizeof(Lanes));
   }
-  return folded;
+  return result;
 }
 
 size_t HashFilter::SelectHashes(std::span<const uint64_t> hashes, uint32_t* indexes) const {
-  const auto get_block = [blocks = reinterpret_cast<const Lanes*>(blocks_.data()), count = unfolded_block_count_,
-                          shift = fold_count_](uint64_t hash)
-                             LOCKSTEP_INLINE { return blocks + (GetBlockIndex(hash, count) >> shift); };
+  const auto get_block = [lanes = lanes_.data(), count = block_count_, stride = lane_count_](uint64_t hash)
+                             LOCKSTEP_INLINE { return lanes + GetBlockIndex(hash, count) * stride; };
+  Lanes kept_lanes{};
+  for (size_t index = 0; index < lane_count_; ++index) kept_lanes[index] = UINT32_MAX;
   return RunVectorized([=]() LOCKSTEP_INLINE {
     for (const uint64_t hash : hashes.first(std::min(kPrefetchDistance, hashes.size())))
       __builtin_prefetch(get_block(hash));
@@ -66,7 +69,8 @@ size_t HashFilter::SelectHashes(std::span<const uint64_t> hashes, uint32_t* inde
       Lanes bits{};
       SetBits(hashes[index], bits);
       indexes[count] = index;
-      count += __builtin_reduce_or(bits & ~*get_block(hashes[index])) == 0;
+      count += __builtin_reduce_or(bits & kept_lanes &
+                                   ~*reinterpret_cast<const UnalignedLanes*>(get_block(hashes[index]))) == 0;
     }
     return count;
   });

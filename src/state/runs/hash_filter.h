@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -8,34 +7,35 @@
 
 namespace lockstep {
 
-// A split-block Bloom filter of hashes. Its bytes are part of the checkpoint format. Immutable.
+// A blocked Bloom filter of hashes. A hash sets one bit in each 32-bit lane of its block. Each lane takes 2.5 bits for
+// each hash and rejects two thirds of the other hashes, so dropping lanes leaves a nearly optimal filter. Its bytes are
+// part of the checkpoint format. Immutable.
 class HashFilter {
  public:
+  static constexpr size_t kMaxLaneCount = 8;
+
   explicit HashFilter(std::span<const uint64_t> hashes);
   explicit HashFilter(std::string_view bytes);
 
-  // The second constructor takes those of a filter that is not folded.
+  // The second constructor takes those of a filter with all lanes.
   std::string_view GetBytes() const {
-    return {reinterpret_cast<const char*>(blocks_.data()), blocks_.size() * sizeof(Block)};
+    return {reinterpret_cast<const char*>(lanes_.data()), block_count_ * lane_count_ * sizeof(uint32_t)};
   }
 
-  // Returns a filter of half the size. The first folds raise the false positives from 0.04% to 1.3%, 18% and 70%.
-  HashFilter Fold() const;
-  int fold_count() const { return fold_count_; }
+  size_t lane_count() const { return lane_count_; }
+  HashFilter KeepLanes(size_t lane_count) const;
 
   // Writes the indexes of the `hashes` that may be in the filter, and returns their number.
   size_t SelectHashes(std::span<const uint64_t> hashes, uint32_t* indexes) const;
 
  private:
-  struct alignas(32) Block {
-    std::array<uint32_t, 8> lanes{};
-  };
+  // The padding lets a vector of kMaxLaneCount be loaded from each block.
+  HashFilter(size_t block_count, size_t lane_count)
+      : lanes_(block_count * lane_count + kMaxLaneCount), block_count_(block_count), lane_count_(lane_count) {}
 
-  HashFilter() = default;
-
-  std::vector<Block> blocks_;
-  uint64_t unfolded_block_count_ = 0;
-  int fold_count_ = 0;
+  std::vector<uint32_t> lanes_;
+  size_t block_count_;
+  size_t lane_count_;
 };
 
 }  // namespace lockstep

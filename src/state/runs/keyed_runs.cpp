@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <queue>
 
 #include "state/runs/segment_fetching.h"
 #include "state/runs/segment_writer.h"
@@ -39,23 +40,26 @@ int64_t FindMaxExpiryTime(const HashRun& run) {
   return time;
 }
 
-// Folds the filters of `segments` down to their share of memory. Each probe tests one filter of each run, so the
-// large runs, which come first, free the most memory for each false positive.
-void FoldFilters(const std::vector<SegmentPtr>& segments, double share) {
-  const auto get_size = [](RunSegment& segment) {
-    return static_cast<double>(segment.LoadMetadata()->filter.GetBytes().size());
-  };
+// Shrinks the filters of `segments` to `share` of their full size. Dropping a lane frees memory in proportion to a
+// segment's keys, and triples the false positives in its hash range.
+void ShrinkFilters(const std::vector<SegmentPtr>& segments, double share) {
+  std::priority_queue<std::pair<double, size_t>> lanes;  // The bytes for each false positive, and the segment's index.
   double excess_bytes = 0;
-  for (const SegmentPtr& segment : segments) {
-    excess_bytes += get_size(*segment) - share * static_cast<double>(segment->GetUnfoldedFilterSize());
+  for (size_t index = 0; index < segments.size(); ++index) {
+    RunSegment& segment = *segments[index];
+    const auto full_size = static_cast<double>(segment.GetFullFilterSize());
+    const auto lane_count = static_cast<double>(segment.LoadMetadata()->filter.lane_count());
+    excess_bytes += full_size * (lane_count / HashFilter::kMaxLaneCount - share);
+    const double hash_range = static_cast<double>(segment.info().last_hash - segment.info().first_hash) + 1;
+    lanes.emplace(full_size / hash_range * std::pow(3, lane_count), index);
   }
-  for (int fold_count = 0; fold_count < kMaxFoldCount; ++fold_count) {
-    for (const SegmentPtr& segment : segments) {
-      if (excess_bytes <= 0) return;
-      if (segment->LoadMetadata()->filter.fold_count() != fold_count) continue;
-      segment->FoldFilter();
-      excess_bytes -= get_size(*segment);
-    }
+  while (excess_bytes > 0 && !lanes.empty()) {
+    const auto [priority, index] = lanes.top();
+    lanes.pop();
+    if (segments[index]->LoadMetadata()->filter.lane_count() == 0) continue;
+    segments[index]->DropFilterLane();
+    excess_bytes -= static_cast<double>(segments[index]->GetFullFilterSize()) / HashFilter::kMaxLaneCount;
+    lanes.emplace(priority / 3, index);
   }
 }
 
@@ -205,7 +209,7 @@ void KeyedRuns::FinishChange() {
     }
   });
   const double share = ComputeFilterShare(*pages_->manager());
-  if (share < 1 && !has_unloaded_segments_) FoldFilters(ListSegments(), share);
+  if (share < 1 && !has_unloaded_segments_) ShrinkFilters(ListSegments(), share);
 }
 
 void KeyedRuns::AddToTotals(const RunSlice& slice) {

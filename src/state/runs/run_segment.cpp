@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "state/runs/entry_buffer.h"
 
@@ -36,19 +37,19 @@ uint32_t ComputeBlockChecksum(std::string_view block) {
 }
 
 double ComputeFilterShare(const BufferManager& manager) {
-  const auto unfolded_bytes = static_cast<double>(manager.GetReservedBytes(MemoryUse::kUnfoldedFilters) + 1);
-  return std::min(kFilterShare * static_cast<double>(manager.capacity()) / unfolded_bytes, 1.0);
+  const auto full_bytes = static_cast<double>(manager.GetReservedBytes(MemoryUse::kFullFilters) + 1);
+  return std::min(kFilterShare * static_cast<double>(manager.capacity()) / full_bytes, 1.0);
 }
 
 RunSegment::RunSegment(const SegmentInfo& info, const StateObject& object, std::shared_ptr<PageAllocator> pages)
     : info_(info),
       object_(object),
       pages_(std::move(pages)),
-      unfolded_filter_(pages_->manager(), MemoryUse::kUnfoldedFilters),
+      full_filter_(pages_->manager(), MemoryUse::kFullFilters),
       metadata_reservation_(pages_->manager(), MemoryUse::kRunMetadata) {
   const uint64_t filter_offset = info.data_size + info.block_count * sizeof(BlockStart);
   LOCKSTEP_CHECK(filter_offset < object.size(), "a filter is at offset {} of {}", filter_offset, object.size());
-  unfolded_filter_.Resize(object.size() - filter_offset);
+  full_filter_.Resize(object.size() - filter_offset);
 }
 
 SegmentPtr RunSegment::Open(const SegmentInfo& info, const std::shared_ptr<const StateObject>& object,
@@ -62,7 +63,7 @@ SegmentPtr RunSegment::Create(SegmentInfo info, std::string bytes, const std::sh
   info.metadata_checksum = XXH3_64bits(metadata.data(), metadata.size());
   const PagePtr page = pages->CreatePage(std::move(bytes));
   SegmentPtr segment = Open(info, std::make_shared<PageObject>(page), pages);
-  segment->ParseMetadata(metadata);
+  segment->ParseMetadata(metadata, HashFilter::kMaxLaneCount);
   const MutexLock lock(segment->mutex_);
   segment->page_ = page;
   return segment;
@@ -75,10 +76,12 @@ RunSegment::MetadataPtr RunSegment::FindMetadata() const {
 
 RunSegment::MetadataPtr RunSegment::LoadMetadata() {
   if (MetadataPtr metadata = FindMetadata()) return metadata;
-  return ParseMetadata(object_.ReadRange(info_.data_size, object_.size() - info_.data_size));
+  const auto lane_count =
+      static_cast<size_t>(std::ceil(ComputeFilterShare(*pages_->manager()) * HashFilter::kMaxLaneCount));
+  return ParseMetadata(object_.ReadRange(info_.data_size, object_.size() - info_.data_size), lane_count);
 }
 
-RunSegment::MetadataPtr RunSegment::ParseMetadata(std::string_view bytes) {
+RunSegment::MetadataPtr RunSegment::ParseMetadata(std::string_view bytes, size_t lane_count) {
   if (XXH3_64bits(bytes.data(), bytes.size()) != info_.metadata_checksum) {
     throw JobError("the checkpoint is corrupt: the index of a run of {} entries has a wrong checksum",
                    info_.entry_count);
@@ -86,11 +89,7 @@ RunSegment::MetadataPtr RunSegment::ParseMetadata(std::string_view bytes) {
   const size_t index_size = info_.block_count * sizeof(BlockStart);
   Metadata metadata{std::vector<BlockStart>(info_.block_count), HashFilter(bytes.substr(index_size))};
   bytes.copy(reinterpret_cast<char*>(metadata.block_starts.data()), index_size);
-  // KeyedRuns chooses the filters that get one more fold.
-  const double share = ComputeFilterShare(*pages_->manager());
-  while (metadata.filter.fold_count() < kMaxFoldCount && share * (2 << metadata.filter.fold_count()) <= 1) {
-    metadata.filter = metadata.filter.Fold();
-  }
+  if (lane_count < HashFilter::kMaxLaneCount) metadata.filter = metadata.filter.KeepLanes(lane_count);
   return SetMetadata(std::move(metadata));
 }
 
@@ -100,9 +99,10 @@ RunSegment::MetadataPtr RunSegment::SetMetadata(Metadata metadata) {
   return metadata_ = std::make_shared<const Metadata>(std::move(metadata));
 }
 
-void RunSegment::FoldFilter() {
+void RunSegment::DropFilterLane() {
   const MetadataPtr metadata = LoadMetadata();
-  SetMetadata({metadata->block_starts, metadata->filter.Fold()});
+  if (const size_t count = metadata->filter.lane_count(); count != 0)
+    SetMetadata({metadata->block_starts, metadata->filter.KeepLanes(count - 1)});
 }
 
 PagePtr RunSegment::FindPage() const {

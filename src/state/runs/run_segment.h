@@ -79,11 +79,11 @@ class RunSegment {
 
   const SegmentInfo& info() const { return info_; }
   uint64_t GetByteSize() const { return object_.size(); }
-  size_t GetUnfoldedFilterSize() const { return unfolded_filter_.size(); }
+  size_t GetFullFilterSize() const { return full_filter_.size(); }
 
   MetadataPtr FindMetadata() const ABSL_LOCKS_EXCLUDED(mutex_);  // Returns nullptr instead of loading it.
   MetadataPtr LoadMetadata() ABSL_LOCKS_EXCLUDED(mutex_);
-  void FoldFilter() ABSL_LOCKS_EXCLUDED(mutex_);
+  void DropFilterLane() ABSL_LOCKS_EXCLUDED(mutex_);
 
   // Returns nullptr until a restored segment is downloaded.
   PagePtr FindPage() const ABSL_LOCKS_EXCLUDED(mutex_);
@@ -96,24 +96,21 @@ class RunSegment {
   void ReadBlocks(const Metadata& metadata, size_t begin, size_t end, std::string& output) const;
 
  private:
-  MetadataPtr ParseMetadata(std::string_view bytes) ABSL_LOCKS_EXCLUDED(mutex_);
+  MetadataPtr ParseMetadata(std::string_view bytes, size_t lane_count) ABSL_LOCKS_EXCLUDED(mutex_);
   MetadataPtr SetMetadata(Metadata metadata) ABSL_LOCKS_EXCLUDED(mutex_);
   void VerifyBlocks(const Metadata& metadata, size_t begin, size_t end, std::string_view bytes) const;
 
   const SegmentInfo info_;
   const StateObject& object_;
   const std::shared_ptr<PageAllocator> pages_;
-  MemoryReservation unfolded_filter_;
+  MemoryReservation full_filter_;
   mutable Mutex mutex_;
   PagePtr page_ ABSL_GUARDED_BY(mutex_);
   MetadataPtr metadata_ ABSL_GUARDED_BY(mutex_);
   MemoryReservation metadata_reservation_ ABSL_GUARDED_BY(mutex_);
 };
 
-// More folds would leave a filter that rejects nothing.
-inline constexpr int kMaxFoldCount = 6;
-
-// The share of their unfolded size, at most 1, at which the filters of all segments of a node fit into memory.
+// The share of their full size, at most 1, at which the filters of all segments of a node fit into memory.
 double ComputeFilterShare(const BufferManager& manager);
 
 }  // namespace lockstep
