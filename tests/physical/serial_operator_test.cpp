@@ -297,6 +297,30 @@ TEST(ShardedIntervalJoinTest, EqualsReferenceWithASpilledHotKey) {
   }
 }
 
+// Rows live for many epochs, so most are flushed before they match. Their disorder gives many a later timer than their
+// own, and late rows observe it.
+TEST(ShardedIntervalJoinTest, EqualsReferenceWithFlushedTimersAndTies) {
+  for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSource random(seed);
+    const auto key_count = random.DrawElement<int64_t>({20, 150});
+    std::vector<TestRow> rows(1500, DrawRow(random));
+    for (int64_t id = 0; id < std::ssize(rows); ++id) {
+      rows[id].input_index = random.DrawInteger(2);
+      rows[id].values[kInteger] = {random.DrawInteger(key_count)};
+      rows[id].values[kId] = {id};
+      rows[id].values[kTime] = {Timestamp{(id / 3 - random.DrawInteger(random.DrawBoolean(4) ? 200 : 50)) / 4 * 4}};
+    }
+    const auto type = random.DrawElement<JoinType>({JoinType::kInner, JoinType::kLeft, JoinType::kFull});
+    const int64_t lower_bound = -random.DrawInteger(120);
+    const LogicalNodePtr node =
+        CreateJoinNode({type, {{kInteger, kInteger}}}, lower_bound, lower_bound + random.DrawInteger(160));
+    const std::vector<SourceEvent> events = CreateEvents(rows, random);
+    EXPECT_EQ(RunSerialOperator(node, true, events, 30, random), RunOperatorTree(node, events));
+    ExpectShardedJoinEqualsReference(node, events, 30, random);
+  }
+}
+
 // The timer of key 2 raises `expiration` beyond a row of key 1 that is still cached, so the late row must not match it.
 TEST(SerialOperatorTest, IntervalJoinRestoresExpiration) {
   RandomSource random(1);

@@ -1,0 +1,59 @@
+"""State in immutable runs outlives kills, rescaling and its store."""
+
+import shutil
+
+import pytest
+from event_jobs import ObservedJob, verify_job
+from large_state_jobs import SOURCE
+from lockstep_command import run_lockstep
+from memory_limit_jobs import run_capped_job
+
+FIRST_BIDS = "SELECT bid_id, fraud_score FROM bid QUALIFY ROW_NUMBER() OVER (PARTITION BY id ORDER BY event_time) = 1"
+JOINED_BIDS = (
+    "SELECT a.bid_id, b.fraud_score FROM bid a {} JOIN (SELECT * FROM bid WHERE MOD(bid_id, 3) = 0) b ON a.id = b.id "
+    "AND b.event_time BETWEEN a.event_time + INTERVAL '1' SECOND AND a.event_time + INTERVAL '31' SECOND"
+)
+QUERIES = {
+    "deduplication": FIRST_BIDS,
+    "inner_join": JOINED_BIDS.format("INNER"),
+    "full_join": JOINED_BIDS.format("FULL"),
+}
+
+
+def write_job(directory, query, event_count, key_size, watermark_delay_seconds=4):
+    """Each key recurs about every 30 of the input's 100 seconds."""
+    source = SOURCE.format(scale=event_count / 2e8, key_count=event_count * 3 // 10 + 1, key_size=key_size)
+    (directory / "job.sql").write_text(
+        source.replace("'4' SECOND", f"'{watermark_delay_seconds}' SECOND")
+        + "CREATE TABLE results (number BIGINT, score DOUBLE) "
+        + "WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'csv');\n"
+        + f"INSERT INTO results {query};\n"
+    )
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_runs_outlive_kills_rescaling_and_their_store(name, tmp_path):
+    write_job(tmp_path, QUERIES[name], 100_000, 100)
+    options = ["--memory-limit", "16MiB", "--batch-size", 2]
+    for node_count, event_count in [(1, 25_000), (3, 35_000)]:
+        with ObservedJob(tmp_path, *options, "--nodes", node_count) as job:
+            job.wait_for_input(event_count)
+            job.process.kill()
+    with ObservedJob(tmp_path, *options, "--nodes", 2) as job:
+        assert "Stopped" in job.stop()
+    run_lockstep(tmp_path, "savepoint", "create", "savepoint")
+    shutil.rmtree(tmp_path / ".lockstep")
+    run_lockstep(tmp_path, "run", "job.sql", "--from-savepoint=savepoint", "--memory-limit=8MiB", "--parallelism=3")
+    verify_job(tmp_path)
+
+
+def test_rows_that_wait_for_the_watermark_spill_within_the_limit(tmp_path):
+    write_job(tmp_path, FIRST_BIDS, 1_200_000, 250, watermark_delay_seconds=70)
+    assert run_capped_job(tmp_path)["spilled_bytes"] > 0
+    verify_job(tmp_path)
+
+
+def test_outer_join_pads_its_flushed_rows_within_the_limit(tmp_path):
+    write_job(tmp_path, QUERIES["full_join"].replace("'31' SECOND", "'1' HOUR"), 600_000, 250)
+    assert run_capped_job(tmp_path)["spilled_bytes"] > 0
+    verify_job(tmp_path)
