@@ -119,6 +119,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--only", action="append", choices=BENCHMARKS, help="run only this benchmark; repeatable")
     parser.add_argument("--spill-job", action="append", choices=spill_benchmark.JOB_NAMES, help="likewise, for spill")
+    parser.add_argument(
+        "--spill-key-size", action="append", type=int, help="key bytes for spill, instead of 10 and 250"
+    )
+    parser.add_argument("--spill-limit", type=int, default=128, help="memory limit for spill, in MiB")
+    parser.add_argument("--spill-ratio", type=int, default=5, help="size of the state for spill, in memory limits")
     parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="what to measure")
     parser.add_argument("--events", type=int, default=6_000_000, help="size of groups, burst, skew and group-growth")
     parser.add_argument("--vireo-scale", type=float, default=1, help="scale of the 90 s run")

@@ -1,4 +1,4 @@
-"""Runs each kind of state without a memory limit and with state of 5 times the limit, and compares the rows."""
+"""Runs each kind of state without a memory limit and with state of several times the limit, and compares the rows."""
 
 import argparse
 import contextlib
@@ -12,8 +12,7 @@ from large_state_jobs import format_large_state_job
 from scale_runs import MEBIBYTE, JobRunner
 from vireo_benchmarks import create_stream
 
-MEMORY_LIMIT = 128 * MEBIBYTE
-STATE_TO_LIMIT_RATIO = 5
+SECOND_PROBE_STATE_BYTES = 256 * MEBIBYTE
 NO_LIMIT_OPTION = "--memory-limit=16GiB"
 KEY_SIZES = (10, 250)
 FIRST_PROBE_EVENT_COUNT = 500_000
@@ -25,6 +24,7 @@ JOB_NAMES = (
     "top_n",
     "window_join",
     "hot_join_key",
+    "deduplication",
     "interval_join",
     "hot_session",
     "list_aggregate",
@@ -52,21 +52,22 @@ class PageCacheEvictor:
         self.cpu_seconds += time.thread_time() - start_seconds
 
 
-def write_calibrated_job(runner: JobRunner, name: str, key_size: int) -> None:
+def write_calibrated_job(runner: JobRunner, name: str, key_size: int, target_bytes: int) -> None:
     """Finds the number of events for the target size of state from two smaller runs."""
     event_count = FIRST_PROBE_EVENT_COUNT
-    for state_bytes in (2 * MEMORY_LIMIT, STATE_TO_LIMIT_RATIO * MEMORY_LIMIT):
+    for state_bytes in (SECOND_PROBE_STATE_BYTES, target_bytes):
         runner.write_job(format_large_state_job(name, event_count, key_size))
         report = runner.run_job("--parallelism=2", NO_LIMIT_OPTION)
         event_count = round(event_count * state_bytes // report["peak_state_bytes"], -4)
     runner.write_job(format_large_state_job(name, event_count, key_size))
 
 
-def measure_job(runner: JobRunner, label: str, thread_count: int, repeat_count: int) -> None:
+def measure_job(runner: JobRunner, label: str, thread_count: int, arguments: argparse.Namespace) -> None:
+    memory_limit = arguments.spill_limit * MEBIBYTE
     thread_option = f"--parallelism={thread_count}"
-    limited_options = (thread_option, f"--memory-limit={MEMORY_LIMIT}")
+    limited_options = (thread_option, f"--memory-limit={memory_limit}")
     cached_ratios, disk_ratios, resident_sizes = [], [], []
-    for _ in range(repeat_count):
+    for _ in range(arguments.repeats):
         runner.remove_output()
         unlimited = runner.run_job(thread_option, NO_LIMIT_OPTION)
         runner.keep_output_as_expected()
@@ -77,7 +78,7 @@ def measure_job(runner: JobRunner, label: str, thread_count: int, repeat_count: 
         disk_ratios.append((uncached["cpu_seconds"] + evictor.cpu_seconds) / unlimited["cpu_seconds"])
         resident_sizes += [cached["peak_rss_bytes"], uncached["peak_rss_bytes"]]
     print(
-        f"  {label}: {unlimited['peak_state_bytes'] / MEMORY_LIMIT:.1f};",
+        f"  {label}: {unlimited['peak_state_bytes'] / memory_limit:.1f};",
         *(f"{statistics.median(ratios):.2f} ({max(ratios):.2f});" for ratios in (cached_ratios, disk_ratios)),
         f"{uncached['spilled_bytes'] // MEBIBYTE} {evictor.read_bytes // MEBIBYTE} {max(resident_sizes) // MEBIBYTE}",
     )
@@ -88,8 +89,8 @@ def measure_spill(runner: JobRunner, arguments: argparse.Namespace) -> None:
     for name in arguments.spill_job or JOB_NAMES:
         if name == "vireo":
             runner.write_job(create_stream(arguments.vireo_scale, arguments.seed).build_generator_job())
-            measure_job(runner, name, arguments.parallelism, arguments.repeats)
+            measure_job(runner, name, arguments.parallelism, arguments)
             continue
-        for key_size in KEY_SIZES:
-            write_calibrated_job(runner, name, key_size)
-            measure_job(runner, f"{name}/{key_size}", 2, arguments.repeats)
+        for key_size in arguments.spill_key_size or KEY_SIZES:
+            write_calibrated_job(runner, name, key_size, arguments.spill_ratio * arguments.spill_limit * MEBIBYTE)
+            measure_job(runner, f"{name}/{key_size}", 2, arguments)
