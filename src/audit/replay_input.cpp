@@ -2,14 +2,11 @@
 
 #include <algorithm>
 #include <array>
-#include <tuple>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
-#include "connectors/kafka/source/kafka_partition.h"
-#include "connectors/kafka/source/kafka_skips.h"
+#include "connectors/log_partition.h"
 #include "connectors/lost_input_error.h"
-#include "plan/option_reader.h"
 
 namespace lockstep {
 namespace {
@@ -17,9 +14,9 @@ namespace {
 // The records before a requested start show up to which event time a quiet partition has been omitted.
 constexpr std::array<int64_t, 2> kLeadingOffsetCounts = {1024, 2};
 
-bool HasStartOffset(const Source& source, const KafkaPartition& partition) {
+bool HasStartOffset(const Source& source, const PartitionInfo& partition) {
   try {
-    ReadFirstChunk(source, partition.ToInfo());
+    ReadFirstChunk(source, partition);
     return true;
   } catch (const LostInputError&) {
     return false;
@@ -27,32 +24,26 @@ bool HasStartOffset(const Source& source, const KafkaPartition& partition) {
 }
 
 // Returns `partition` with a start at or shortly before `offset`, but not before its own.
-KafkaPartition MoveStart(const Source& source, const KafkaPartition& partition, int64_t offset) {
+PartitionInfo MoveStart(const Source& source, const PartitionInfo& partition, int64_t offset) {
+  const LogRange range = GetLogRange(partition);
   for (const int64_t count : kLeadingOffsetCounts) {
-    KafkaPartition moved = partition.WithStartOffset(std::max(partition.start_offset, offset - count));
+    PartitionInfo moved = SelectLogRange(partition, std::max(range.start_offset, offset - count), range.stop_offset);
     if (HasStartOffset(source, moved)) return moved;
   }
-  return partition.WithStartOffset(offset);
+  return SelectLogRange(partition, offset, range.stop_offset);
 }
 
 void ApplyStartupOptions(const TableDefinition& table, const Source& source, std::vector<PartitionInfo>& partitions,
                          RecentInput& recent) {
-  const std::string mode = OptionReader(table).FindString("scan.startup.mode").value_or("");
-  if (mode != "timestamp" && mode != "specific-offsets" && mode != "earliest-offset") return;
-  std::map<std::tuple<std::string, TopicId, int32_t>, int64_t> start_offsets;
-  for (const PartitionInfo& info : source.ListPartitions({})) {
-    const KafkaPartition partition = KafkaPartition::FromInfo(info);
-    start_offsets.try_emplace({partition.topic, partition.topic_id, partition.partition}, partition.start_offset);
-  }
-  for (size_t index = 0; index < partitions.size(); ++index) {
-    const KafkaPartition stored = KafkaPartition::FromInfo(partitions[index]);
-    const int64_t offset =
-        std::min(start_offsets[{stored.topic, stored.topic_id, stored.partition}], stored.stop_offset);
-    if (offset <= stored.start_offset) continue;
-    const KafkaPartition moved = MoveStart(source, stored, offset);
-    if (moved.start_offset == stored.start_offset) continue;
-    partitions[index].descriptor = moved.ToInfo().descriptor;
-    recent.later_start_offsets[MakePartitionId(table.table_index, static_cast<int>(index))] = moved.start_offset;
+  const std::vector<int64_t> offsets = ListRequestedStarts(table, source, partitions);
+  for (int index = 0; index < std::ssize(offsets); ++index) {
+    const int64_t stored_offset = GetLogRange(partitions[index]).start_offset;
+    if (offsets[index] <= stored_offset) continue;
+    const PartitionInfo moved = MoveStart(source, partitions[index], offsets[index]);
+    const int64_t moved_offset = GetLogRange(moved).start_offset;
+    if (moved_offset == stored_offset) continue;
+    partitions[index].descriptor = moved.descriptor;
+    recent.later_start_offsets[MakePartitionId(table.table_index, index)] = moved_offset;
   }
 }
 
@@ -60,26 +51,13 @@ void ApplyStartupOptions(const TableDefinition& table, const Source& source, std
 // rows.
 std::map<int, int64_t> FindDeletedPositions(const proto::Manifest& manifest, const TableDefinition& table,
                                             const Source& source) {
-  OptionReader options(table);
-  const bool is_kafka_table = options.FindString("connector").value_or("").ends_with("kafka");
-  if (!is_kafka_table) return {};
-  const KafkaSkips skips(options);
-  const std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index);
-  std::map<TopicId, bool> is_deleted_by_topic;
   std::map<int, int64_t> positions;
   for (const proto::PartitionProgress& progress : manifest.progress()) {
     if (progress.table_index() != table.table_index || progress.row_count() == 0) continue;
-    const PartitionInfo& partition = partitions.at(progress.partition_index());
-    const KafkaPartition stored = KafkaPartition::FromInfo(partition);
-    const auto [entry, is_new] = is_deleted_by_topic.try_emplace(stored.topic_id);
-    if (is_new && options.FindString("scan.skip.deleted-topics"))
-      entry->second = !source.FindExistingPartition({partition});
-    const std::optional<int64_t> truncation_offset = skips.FindTruncationOffset(stored);
-    if (!entry->second && (!truncation_offset || progress.position() <= MakePosition(*truncation_offset))) continue;
     int64_t& position = positions[progress.partition_index()];
     position = std::max(position, progress.position());
   }
-  return positions;
+  return SelectLostPositions(table, source, GetPartitions(manifest, table.table_index), std::move(positions));
 }
 
 }  // namespace

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
 #include "checkpoint/stored_message.h"
-#include "connectors/kafka/message_layout.h"
+#include "connectors/payload_layout.h"
 #include "expression/zone_conversion.h"
 #include "formats/format.h"
 #include "physical/node_properties.h"
@@ -15,62 +14,36 @@
 namespace lockstep {
 namespace {
 
-// The key or the value of a message, or the record of a file, in a format without field names.
-struct PositionalPart {
-  PayloadLayout part;
-  bool is_avro = false;
-};
-
-std::vector<PositionalPart> ListPositionalParts(const TableDefinition& table) {
-  OptionReader options(table);
-  if (IsFileTable(options)) {
-    // An Avro container has the writer's field names.
-    if (options.FindString("format") != "csv") return {};
-    PayloadLayout part{CreateFormat("csv", "csv.", table.physical_columns, options),
-                       std::vector<int>(table.physical_columns.size())};
-    std::iota(part.column_indexes.begin(), part.column_indexes.end(), 0);
-    return {{std::move(part)}};
-  }
-  std::vector<PositionalPart> parts;
-  for (const std::string key : {"key.format", "value.format", "format"}) {
-    const std::optional<std::string> name = options.FindString(key);
-    if (name != "csv" && name != "avro") continue;
-    const MessageLayout layout = ReadMessageLayout(options);
-    parts.push_back({key == "key.format" ? layout.key : layout.value, name == "avro"});
-  }
-  return parts;
-}
-
-void AddAvroEncoding(const Field& field, FingerprintBuilder& builder) {
+void AddFieldEncoding(const Field& field, FingerprintBuilder& builder) {
   builder.Add(field.type.kind, field.is_not_null, field.type.fields.size());
-  for (const Field& child : field.type.fields) AddAvroEncoding(child, builder);
+  for (const Field& child : field.type.fields) AddFieldEncoding(child, builder);
 }
 
-// Avro has no delimiters, so the start of a value depends on the types of all preceding ones.
-void AddAvroPosition(const DataType& parent, std::span<const int> path, FingerprintBuilder& builder) {
+// Without delimiters, the start of a value depends on the types of all preceding ones.
+void AddUndelimitedPosition(const DataType& parent, std::span<const int> path, FingerprintBuilder& builder) {
   const int index = parent.kind == TypeKind::kArray ? 0 : path.front();
-  for (const Field& field : std::span(parent.fields).first(index)) AddAvroEncoding(field, builder);
+  for (const Field& field : std::span(parent.fields).first(index)) AddFieldEncoding(field, builder);
   const Field& field = parent.fields.at(index);
-  if (path.size() == 1) return AddAvroEncoding(field, builder);
+  if (path.size() == 1) return AddFieldEncoding(field, builder);
   builder.Add(field.is_not_null);
-  AddAvroPosition(field.type, path.subspan(1), builder);
+  AddUndelimitedPosition(field.type, path.subspan(1), builder);
 }
 
 // Returns an empty string if none of `parts` has the field.
 std::string ComputePositionFingerprint(const TableDefinition& table, const std::vector<PositionalPart>& parts,
                                        const FieldPath& table_path) {
   std::string fingerprint;
-  for (const auto& [part, is_avro] : parts) {
+  for (const auto& [part, is_undelimited, reads_blank_lines] : parts) {
     const auto column = std::ranges::find(part.column_indexes, table_path.front());
     if (column == part.column_indexes.end()) continue;
     FieldPath path = table_path;
     path.front() = static_cast<int>(column - part.column_indexes.begin());
     FingerprintBuilder builder("position");
     builder.Add(RemoveSurrogateMarker(path));
-    if (is_avro) {
+    if (is_undelimited) {
       DataType row{TypeKind::kRow};
       for (const int index : part.column_indexes) row.fields.push_back(table.physical_columns.at(index));
-      AddAvroPosition(row, RemoveSurrogateMarker(path), builder);
+      AddUndelimitedPosition(row, RemoveSurrogateMarker(path), builder);
     }
     fingerprint += builder.Finish();
   }
@@ -94,9 +67,7 @@ ExpressionPtr RemoveUnusedTimeZones(const ExpressionPtr& expression) {
 proto::PlanIdentity::SourceLayout ComputeSourceLayout(const LogicalPlan& plan, const TableDefinition& table) {
   const std::vector<PositionalPart> parts = ListPositionalParts(table);
   proto::PlanIdentity::SourceLayout layout;
-  OptionReader options(table);
-  layout.set_reads_blank_lines(IsFileTable(options) && !parts.empty() &&
-                               parts.front().part.format->CreateSplitter()->ReadsBlankLines());
+  layout.set_reads_blank_lines(std::ranges::any_of(parts, &PositionalPart::reads_blank_lines));
   std::vector<FieldPath> paths;
   if (table.watermark) {
     CollectFieldPaths(*table.event_time, paths);

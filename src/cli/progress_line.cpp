@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cli/logging.h"
+#include "plan/connector_traits.h"
 #include "server/monitoring/event_time.h"
 #include "server/monitoring/node_status.h"
 
@@ -50,8 +51,7 @@ std::string FitToTerminal(std::string text) {
 }
 
 bool WritesToTerminal(const Query& query) {
-  const auto connector = query.sink->options.find("connector");
-  return connector != query.sink->options.end() && connector->second.value == "print" &&
+  return GetConnectorTraits(*query.sink).prints_rows &&
          (isatty(STDOUT_FILENO) == 1 || query.sink->options.contains("standard-error"));
 }
 

@@ -16,6 +16,7 @@
 #include "cli/text_table.h"
 #include "connectors/sink_committer.h"
 #include "connectors/sink_reader.h"
+#include "plan/connector_traits.h"
 #include "shadow/session_handover.h"
 
 namespace lockstep {
@@ -233,7 +234,7 @@ class Reconciliation {
     const int64_t job_watermark = sink.GetReader().ReadCompleteness(job_id).value_or(kMinWatermark);
     SessionHandover handover(plan_.logical_plan, plan_.connectors, table, *store_,
                              ReadStoredJob(*store_, arguments_.job_name), arguments_.queries.thread_count);
-    const bool is_topic_dump = flink.FindConnector(*table) == nullptr && table->options.contains("topic");
+    const bool is_topic_dump = flink.FindConnector(*table) == nullptr && GetConnectorTraits(*table).has_topics;
     VisibleRows visible_rows(sink, flink.CreateScannerWithoutSink(*table), handover,
                              is_topic_dump && arguments_.dumped_topic != "separate");
     const RowScanner scan_visible = [&](const auto& consume) { visible_rows.Scan(consume); };

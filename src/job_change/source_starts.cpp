@@ -9,6 +9,7 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/log_partition.h"
 #include "connectors/lost_input_error.h"
 #include "plan/option_class.h"
 #include "plan/original_pattern.h"
@@ -43,11 +44,6 @@ void ReadFirstRecords(const Source& source, const std::vector<PartitionInfo>& pa
 
 std::string GetOption(const TableDefinition& table, const std::string& key, const std::string& default_value = "") {
   return OptionReader(table).FindString(key).value_or(default_value);
-}
-
-bool StartsAtGroupOffsets(const TableDefinition& table) {
-  return GetOption(table, "connector") == "kafka" &&
-         absl::EqualsIgnoreCase(GetOption(table, kModeKey, "group-offsets"), "group-offsets");
 }
 
 uint64_t ComputeStartHash(const TableDefinition& table) {

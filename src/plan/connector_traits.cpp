@@ -4,12 +4,20 @@
 
 namespace lockstep {
 
+FormatTraits GetFormatTraits(std::string_view format_name) {
+  return {.stores_nullability = format_name.starts_with("avro"),
+          .decodes_time_precision = format_name == "csv",
+          .keeps_surrogates = format_name == "json",
+          .reuses_file_maps = format_name == "avro"};
+}
+
 ConnectorTraits GetConnectorTraits(const TableDefinition& table) {
   static const std::map<std::string, ConnectorTraits> kTraits = {
-      {"filesystem", {.has_location = true}},
+      {"filesystem", {.has_location = true, .has_files = true}},
       {"jdbc", {.has_location = true, .upserts_rows = true}},
-      {"kafka", {.has_location = true}},
-      {"upsert-kafka", {.has_location = true, .upserts_rows = true, .is_changelog = true}}};
+      {"kafka", {.has_location = true, .has_topics = true}},
+      {"print", {.prints_rows = true}},
+      {"upsert-kafka", {.has_location = true, .upserts_rows = true, .is_changelog = true, .has_topics = true}}};
   const auto entry = kTraits.find(OptionReader(table).FindString("connector").value_or(""));
   return entry != kTraits.end() ? entry->second : ConnectorTraits{};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -12,6 +13,11 @@ enum class OptionClass {
   kFixed,     // The checkpoint's positions or the sink's exactly-once protocol depend on it.
   kLocation,  // Says which data the table is: with another value it is another table.
 };
+
+// The options that decide where the records of a file start, and so which offsets they have.
+inline constexpr std::array kRecordBoundaryKeys = {"csv.allow-comments", "csv.disable-quote-character",
+                                                   "csv.escape-character", "csv.field-delimiter",
+                                                   "csv.quote-character"};
 
 struct TableRoles {
   bool is_source = false;

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "checkpoint/manifest.h"
-#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/log_partition.h"
 #include "plan/lookback.h"
 #include "plan/option_reader.h"
 #include "replay/omitted_input.h"
@@ -43,7 +43,7 @@ void CheckBackfillStart(const TableDefinition& table, const JobConnectors& conne
                         const std::vector<PartitionInfo>& partitions) {
   for (const PartitionInfo& partition : partitions) {
     const ReplayedPartition* original = FindOriginalPartition(connectors, table.table_index, partition);
-    const int64_t start_offset = KafkaPartition::FromInfo(partition).start_offset;
+    const int64_t start_offset = GetLogRange(partition).start_offset;
     if (original == nullptr || start_offset <= original->start_offset) continue;
     throw PlanError(table.location,
                     "table '{}', Kafka partition {} starts at offset {}, and the original job at offset {}, so the "
@@ -69,7 +69,7 @@ std::optional<std::string> FindRemovedBackfillInput(const LogicalPlan& plan, con
     for (int index = 0; index < std::ssize(partitions); ++index) {
       const ReplayedPartition* original = FindOriginalPartition(connectors, table_index, partitions[index]);
       if (original == nullptr) continue;
-      ReplayedRange range{original->row_counts, MakePosition(KafkaPartition::FromInfo(partitions[index]).start_offset)};
+      ReplayedRange range{original->row_counts, MakePosition(GetLogRange(partitions[index]).start_offset)};
       RowCounts& own_counts = counts[MakePartitionId(table_index, index)];
       own_counts.emplace(range.begin_position, 0);
       if (select_range(own_counts, range)) ranges[index] = std::move(range);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
 #include "plan/lookback.h"
 #include "plan/option_reader.h"
@@ -117,8 +117,8 @@ class OmittedInputSearch {
   OmittedInput DescribeOmittedRow(int partition_index, const TimedRow& row) const {
     const PartitionInfo& partition = partitions_[partition_index];
     return {fmt::format("{}, but partition {} starts at offset {}, and the record at offset {} has the event time {}",
-                        DescribeRequirement(), partition.name, KafkaPartition::FromInfo(partition).start_offset,
-                        row.offset, FormatEventTime(row.event_time)),
+                        DescribeRequirement(), partition.name, GetLogRange(partition).start_offset, row.offset,
+                        FormatEventTime(row.event_time)),
             fmt::format("Move the table's 'scan.startup.*' back, or set its option '{}' to 'true' to omit such records",
                         kTrustStartKey)};
   }
@@ -151,7 +151,7 @@ std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const
   if (!source.GetRetention() || !table.event_time || OptionReader(table).GetBool(kTrustStartKey, false)) return {};
   std::map<int, int64_t> start_offsets;
   for (int index = 0; index < std::ssize(partitions); ++index) {
-    const KafkaPartition partition = KafkaPartition::FromInfo(partitions[index]);
+    const LogRange partition = GetLogRange(partitions[index]);
     if (partition.start_offset > partition.truncation_offset) start_offsets[index] = partition.start_offset;
   }
   if (start_offsets.empty()) return std::nullopt;

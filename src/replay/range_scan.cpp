@@ -3,7 +3,7 @@
 #include <future>
 #include <semaphore>
 
-#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/log_partition.h"
 
 namespace lockstep {
 namespace {
@@ -46,9 +46,7 @@ void ScanOffsetRanges(const Source& source, const std::vector<PartitionInfo>& pa
   std::map<int, std::map<int, PartitionInfo>> partitions_by_thread;
   for (const auto& [index, range] : ranges) {
     if (range.begin >= range.end) continue;
-    KafkaPartition partition = KafkaPartition::FromInfo(partitions.at(index)).WithStartOffset(range.begin);
-    partition.stop_offset = range.end;
-    partitions_by_thread[index % thread_count][index] = partition.ToInfo();
+    partitions_by_thread[index % thread_count][index] = SelectLogRange(partitions.at(index), range.begin, range.end);
   }
   std::vector<std::future<void>> scans;
   scans.reserve(partitions_by_thread.size());

@@ -4,7 +4,7 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
-#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
 #include "reference/driver/table_reader.h"
 #include "replay/range_scan.h"
@@ -88,7 +88,7 @@ RowCountsByPartition ReadRowCounts(ObjectStore& store, const std::string& job_id
   for (const auto& [table_index, source] : connectors.sources) {
     if (!source->GetRetention()) continue;
     for (int index = 0; const PartitionInfo& partition : GetPartitions(manifest, table_index)) {
-      counts[MakePartitionId(table_index, index++)][MakePosition(KafkaPartition::FromInfo(partition).start_offset)] = 0;
+      counts[MakePartitionId(table_index, index++)][MakePosition(GetLogRange(partition).start_offset)] = 0;
     }
   }
   if (counts.empty()) return counts;
@@ -108,7 +108,7 @@ std::optional<std::string> FindRemovedInput(const TableDefinition& table, const 
   const std::vector<OffsetRange> retained_ranges = retention->ListRetainedRanges(partitions);
   std::map<int, OffsetRange> offsets;
   for (auto& [index, range] : ranges) {
-    const KafkaPartition partition = KafkaPartition::FromInfo(partitions[index]);
+    const LogRange partition = GetLogRange(partitions[index]);
     LOCKSTEP_CHECK(!range.row_counts.empty(), "partition {} has no row counts", partitions[index].name);
     range.begin_position =
         std::max({range.begin_position, range.row_counts.begin()->first, MakePosition(partition.start_offset)});

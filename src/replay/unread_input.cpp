@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
 #include "plan/lookback.h"
 #include "plan/result_bounds.h"
@@ -27,7 +27,7 @@ void SearchTable(const TableDefinition& table, const Source& source, const std::
   std::vector<int64_t> unread_offsets;
   std::map<int, OffsetRange> ranges;
   for (int index = 0; index < std::ssize(partitions); ++index) {
-    unread_offsets.push_back(KafkaPartition::FromInfo(partitions[index]).start_offset);
+    unread_offsets.push_back(GetLogRange(partitions[index]).start_offset);
     ranges[index] = {std::max(unread_offsets.back() - kWatermarkOffsetCount, retained_ranges[index].begin),
                      retained_ranges[index].end};
   }

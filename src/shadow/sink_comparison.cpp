@@ -18,11 +18,6 @@ constexpr size_t kMaxGroupRowCount = 100'000;
 
 bool IsPartitioned(const TableDefinition& table) { return table.options.contains(GetPartitionKeyOption(0)); }
 
-bool WritesAvroFiles(const TableDefinition& table) {
-  OptionReader options(table);
-  return options.GetRequiredString("connector") == "filesystem" && options.GetRequiredString("format") == "avro";
-}
-
 // A row as it is sorted. Its bytes order it by group, then by payload and attributes.
 struct SortedRow {
   std::optional<TimeRange> window;
@@ -213,7 +208,7 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
     throw PlanError("the partitioned sink `{}` cannot be compared by window or key; select other sinks with --sink",
                     table->name);
   }
-  if (WritesAvroFiles(*table)) {
+  if (HasContainerPayloads(*table)) {
     throw PlanError("the Avro files of sink `{}` cannot be compared by row; select other sinks with --sink",
                     table->name);
   }
@@ -221,16 +216,10 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
   return layout;
 }
 
-PayloadDecoder::PayloadDecoder(const SinkLayout& layout, bool accepts_earlier_columns) : layout_(layout) {
-  // By default, CSV writes NULL as an empty field, which it rejects when it reads a number.
-  TableDefinition table = *layout.table;
-  for (const std::string prefix : {"", "value."}) {
-    if (OptionReader(table).FindString(prefix + "format") != "csv") continue;
-    writes_null_as_empty_ = table.options.try_emplace(prefix + "csv.null-literal").second;
-    if (accepts_earlier_columns) table.options[prefix + "csv.ignore-parse-errors"].value = "true";
-  }
-  format_ = DescribeSinkPayload(table).format;
-  decoder_ = format_->CreateDecoder(ListColumnPaths(layout.payload.column_indexes.size()), {DecodeMode::kPlain});
+PayloadDecoder::PayloadDecoder(const SinkLayout& layout, bool accepts_earlier_columns)
+    : layout_(layout), readback_(CreateReadbackFormat(*layout.table, accepts_earlier_columns)) {
+  decoder_ =
+      readback_.format->CreateDecoder(ListColumnPaths(layout.payload.column_indexes.size()), {DecodeMode::kPlain});
 }
 
 Row PayloadDecoder::Decode(std::string_view payload) {
@@ -242,8 +231,8 @@ Row PayloadDecoder::Decode(std::string_view payload) {
   Row values(layout_.root->schema.size());
   for (size_t index = 0; index < fields.size(); ++index) {
     const int column = layout_.payload.column_indexes[index];
-    const bool is_empty_string =
-        writes_null_as_empty_ && fields[index].IsNull() && layout_.root->schema[column].type.kind == TypeKind::kString;
+    const bool is_empty_string = readback_.reads_empty_string_as_null && fields[index].IsNull() &&
+                                 layout_.root->schema[column].type.kind == TypeKind::kString;
     values[column] = is_empty_string ? Value{std::string()} : std::move(fields[index]);
   }
   return values;
@@ -251,7 +240,7 @@ Row PayloadDecoder::Decode(std::string_view payload) {
 
 std::function<bool(std::string_view payload)> CreateForeignRowTest(const LogicalPlan& plan, const TablePtr& table) {
   const WindowEndBounds bounds = plan.window_end_bounds;
-  if (bounds == WindowEndBounds{} || WritesAvroFiles(*table) || IsPartitioned(*table)) return nullptr;
+  if (bounds == WindowEndBounds{} || HasContainerPayloads(*table) || IsPartitioned(*table)) return nullptr;
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, table));
   if (!layout->lineage.window) return nullptr;
   return [bounds, layout, decoder = std::make_shared<PayloadDecoder>(*layout)](std::string_view payload) {

@@ -55,10 +55,9 @@ class PayloadDecoder {
 
  private:
   const SinkLayout& layout_;
-  std::shared_ptr<const Format> format_;
+  ReadbackFormat readback_;
   std::unique_ptr<Decoder> decoder_;
   std::string padded_payload_;
-  bool writes_null_as_empty_ = false;
 };
 
 // Returns a test for the rows whose window ends outside the plan's WindowEndBounds, which another job has written.

@@ -8,6 +8,7 @@
 #include "checkpoint/manifest.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/record_skips.h"
+#include "plan/option_class.h"
 
 namespace lockstep {
 namespace {
@@ -30,11 +31,9 @@ bool AwaitsFirstOrderedRead(const proto::Manifest& manifest, int table_index) {
          std::ranges::none_of(manifest.progress(), is_ordered_position);
 }
 
-// Whether the manifest's checkpoint has read the table with the same options for the boundaries of CSV records.
+// Whether the manifest's checkpoint has read the table with the same options for the boundaries of its records.
 bool KeepsRecordBoundaries(const TableDefinition& table, const proto::Manifest& manifest) {
   if (!manifest.has_before_change()) return manifest.checkpoint_id() > 0;
-  static constexpr std::array kKeys = {"csv.allow-comments", "csv.disable-quote-character", "csv.escape-character",
-                                       "csv.field-delimiter", "csv.quote-character"};
   using SavedTable = proto::PlanIdentity::Table;
   const auto find_value_hash = [](const SavedTable& saved, const char* key) {
     const auto option = std::ranges::find(saved.options(), key, &proto::PlanIdentity::Option::key);
@@ -44,7 +43,8 @@ bool KeepsRecordBoundaries(const TableDefinition& table, const proto::Manifest& 
   const auto current = std::ranges::find(tables, table.table_index, &SavedTable::table_index);
   LOCKSTEP_CHECK(current != tables.end(), "the identity lacks table '{}'", table.name);
   const auto has_same_boundaries = [&](const SavedTable& saved) {
-    return saved.location_hash() == current->location_hash() && std::ranges::all_of(kKeys, [&](const char* key) {
+    return saved.location_hash() == current->location_hash() &&
+           std::ranges::all_of(kRecordBoundaryKeys, [&](const char* key) {
              return find_value_hash(saved, key) == find_value_hash(*current, key);
            });
   };

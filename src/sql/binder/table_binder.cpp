@@ -16,10 +16,10 @@ namespace {
 
 using Strategy = LikeClause::Strategy;
 
-bool HasFormat(const CreateTableStatement& statement, std::string_view name_prefix) {
+bool HasFormatWith(const CreateTableStatement& statement, bool FormatTraits::* trait) {
   return std::ranges::any_of(statement.options, [&](const auto& option) {
     return option.first.ends_with("format") &&
-           ExpandEnvironmentVariables(option.first, option.second).value.starts_with(name_prefix);
+           GetFormatTraits(ExpandEnvironmentVariables(option.first, option.second).value).*trait;
   });
 }
 
@@ -193,13 +193,13 @@ CreateTableStatement ApplyLikeClause(CreateTableStatement statement, const Creat
 }
 
 bool StoresNullability(const CreateTableStatement& statement) {
-  return !statement.query || HasFormat(statement, "avro");
+  return !statement.query || HasFormatWith(statement, &FormatTraits::stores_nullability);
 }
 
 BoundTable BindTable(CreateTableStatement statement, TableDefinition definition) {
   ValidateColumns(statement);
-  // To Flink every TIME(p) is TIME(0). Only the CSV decoder depends on the precision.
-  if (HasFormat(statement, "csv")) {
+  // To Flink every TIME(p) is TIME(0).
+  if (HasFormatWith(statement, &FormatTraits::decodes_time_precision)) {
     for (ColumnSyntax& column : statement.columns) RemoveTimePrecision(column.type.type);
   }
   const SqlLocation location = statement.name.location;

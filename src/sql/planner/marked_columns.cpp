@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/connector_traits.h"
 #include "plan/surrogate_marker.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/rewrites.h"
@@ -29,7 +30,7 @@ LogicalNodePtr MarkWindowInput(const LogicalNode& node, const std::vector<int>& 
 bool UsesOnlyJson(const TableDefinition& table) {
   const auto is_other_format = [](const auto& option) {
     return (option.first == "format" || option.first == "key.format" || option.first == "value.format") &&
-           option.second.value != "json";
+           !GetFormatTraits(option.second.value).keeps_surrogates;
   };
   return (table.options.contains("format") || table.options.contains("value.format")) &&
          std::ranges::none_of(table.options, is_other_format);

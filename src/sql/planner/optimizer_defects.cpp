@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/connector_traits.h"
 #include "sql/planner/contradiction.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/selectivity.h"
@@ -128,7 +129,7 @@ void CollectScanOrders(const Relation& relation, std::set<std::string>& orders) 
   const auto& options = scan->table->options;
   if (const auto order = options.find("scan.order"); order != options.end()) {
     orders.insert(order->second.value);
-  } else if (options.contains("connector") && options.at("connector").value.ends_with("kafka")) {
+  } else if (GetConnectorTraits(*scan->table).has_topics) {
     orders.insert("append");
   }
 }

@@ -1,4 +1,6 @@
 #include "expression/map_cast_order.h"
+#include "plan/connector_traits.h"
+#include "plan/option_reader.h"
 #include "sql/refusals/value_tracer.h"
 
 // Flink's reader of Avro files reuses the hash table of a MAP, so earlier records decide the order of its entries.
@@ -17,12 +19,8 @@ struct MapTrait {
 
 class AvroMapTracer final : public ValueTracer<MapTrait> {
   MapTrait DeriveScanColumn(const ScanRelation& scan, int column) override {
-    const auto has_option = [&](const std::string& key, std::string_view value) {
-      const auto option = scan.table->options.find(key);
-      return option != scan.table->options.end() && option->second.value == value;
-    };
-    return {HasMapType(scan.columns[column].type) && has_option("connector", "filesystem") &&
-            has_option("format", "avro")};
+    return {HasMapType(scan.columns[column].type) && GetConnectorTraits(*scan.table).has_files &&
+            GetFormatTraits(OptionReader(*scan.table).FindString("format").value_or("")).reuses_file_maps};
   }
 
   MapTrait DeriveCall(const Expression& call, const Traits& arguments) override {
