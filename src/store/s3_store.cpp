@@ -1,6 +1,7 @@
 #include "store/s3_store.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 #include <curl/curl.h>
 #include <pugixml.hpp>
 
@@ -25,6 +26,12 @@ std::string DecodeListedKey(std::string text) {
   const std::unique_ptr<char, decltype(&curl_free)> key(curl_easy_unescape(nullptr, text.c_str(), 0, &size), curl_free);
   if (key == nullptr) throw std::bad_alloc();
   return {key.get(), static_cast<size_t>(size)};
+}
+
+void ValidateBucketName(const std::string& name) {
+  if (name.empty() || name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") != std::string::npos) {
+    throw PlanError("an S3 location has the form s3://bucket/prefix, with only a-z, 0-9, '.' and '-' in the bucket");
+  }
 }
 
 class S3Store final : public ObjectStore {
@@ -89,11 +96,16 @@ class S3Store final : public ObjectStore {
   }
 
   std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after) override {
+    std::vector<S3ObjectInfo> objects = ListObjects(prefix, start_after);
+    return {std::make_move_iterator(objects.begin()), std::make_move_iterator(objects.end())};
+  }
+
+  std::vector<S3ObjectInfo> ListObjects(const std::string& prefix, const std::string& start_after) {
     // XML cannot hold every character of a key.
     S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"encoding-type", "url"}}};
     if (!(prefix_ + prefix).empty()) request.query["prefix"] = prefix_ + prefix;
     if (start_after >= prefix && !start_after.empty()) request.query["start-after"] = prefix_ + start_after;
-    std::vector<ObjectInfo> objects;
+    std::vector<S3ObjectInfo> objects;
     for (std::string token; !(token = ListPage(request, objects)).empty();) request.query["continuation-token"] = token;
     return objects;
   }
@@ -106,7 +118,7 @@ class S3Store final : public ObjectStore {
   }
 
   // Returns the token of the next page, or an empty string after the last.
-  std::string ListPage(const S3Request& request, std::vector<ObjectInfo>& objects) {
+  std::string ListPage(const S3Request& request, std::vector<S3ObjectInfo>& objects) {
     const std::string body = client_.Send(request).body;
     pugi::xml_document document;
     const bool is_parsed = document.load_buffer(body.data(), body.size());
@@ -121,7 +133,11 @@ class S3Store final : public ObjectStore {
       const std::string key = is_encoded ? DecodeListedKey(entry.child_value("Key")) : entry.child_value("Key");
       // Consoles show directories as empty objects whose keys end with a slash.
       if (!key.starts_with(prefix_) || key.ends_with('/')) continue;
-      objects.push_back({key.substr(prefix_.size()), entry.child("Size").text().as_ullong()});
+      absl::Time time;
+      absl::ParseTime(absl::RFC3339_full, entry.child_value("LastModified"), &time, nullptr);
+      objects.push_back({{key.substr(prefix_.size()), entry.child("Size").text().as_ullong()},
+                         entry.child_value("ETag"),
+                         absl::ToUnixMillis(time)});
     }
     return is_truncated ? token : "";
   }
@@ -133,12 +149,15 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
+std::vector<S3ObjectInfo> ListS3Objects(const S3Options& options, const std::string& bucket,
+                                        const std::string& prefix) {
+  ValidateBucketName(bucket);
+  return S3Store(options, bucket, "").ListObjects(prefix, "");
+}
+
 std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, const S3Options& options) {
   const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
-  if (components.empty() ||
-      components.front().find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") != std::string::npos) {
-    throw PlanError("an S3 location has the form s3://bucket/prefix, with only a-z, 0-9, '.' and '-' in the bucket");
-  }
+  ValidateBucketName(components.empty() ? "" : components.front());
   std::string prefix;
   for (size_t index = 1; index < components.size(); ++index) prefix += components[index] + '/';
   std::vector<std::shared_ptr<ObjectStore>> servers;

@@ -12,4 +12,12 @@ namespace lockstep {
 // `If-None-Match: *`. Throws PlanError for an invalid bucket name. Performs no I/O.
 std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, const S3Options& options);
 
+struct S3ObjectInfo : ObjectInfo {
+  std::string entity_tag;
+  int64_t modification_time_ms = 0;
+};
+
+// As ObjectStore::List, for a bucket on one server.
+std::vector<S3ObjectInfo> ListS3Objects(const S3Options& options, const std::string& bucket, const std::string& prefix);
+
 }  // namespace lockstep

@@ -12,6 +12,8 @@
 #include "common/error.h"
 #include "common/file_descriptor.h"
 #include "connectors/filesystem/compressed_content.h"
+#include "connectors/filesystem/s3_input.h"
+#include "store/object_store.h"
 
 namespace lockstep {
 namespace {
@@ -66,13 +68,17 @@ class PlainContent final : public FileContent {
 }  // namespace
 
 std::optional<InputFileStatus> ReadFileStatus(const std::string& path) {
+  if (IsS3Location(path)) return ReadS3FileStatus(path);
   struct stat status = {};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   return InputFileStatus{status.st_size, status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000,
                          status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
 }
 
-std::unique_ptr<FileContent> OpenPlainContent(const std::string& path) { return std::make_unique<PlainContent>(path); }
+std::unique_ptr<FileContent> OpenPlainContent(const std::string& path) {
+  if (IsS3Location(path)) return OpenS3Content(path);
+  return std::make_unique<PlainContent>(path);
+}
 
 std::unique_ptr<FileContent> OpenFileContent(const std::filesystem::path& path) {
   const std::string extension = path.extension();

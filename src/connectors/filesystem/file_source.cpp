@@ -15,30 +15,38 @@
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/file_skips.h"
 #include "connectors/filesystem/listed_records.h"
+#include "connectors/filesystem/s3_input.h"
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/pattern_option.h"
 #include "expression/row_evaluator.h"
 #include "expression/utf8.h"
 #include "formats/text/prefix.h"
+#include "store/object_store.h"
 #include "types/order_key.h"
 
 namespace lockstep {
 namespace {
 
-std::filesystem::path ReadLocalPath(const ConnectorContext& context) {
+std::filesystem::path ReadRootPath(const ConnectorContext& context) {
   const std::string location = context.options.GetRequiredString("path");
+  if (IsS3Location(location)) return location;
   std::string_view path = location;
   if (ConsumePrefix(path, "file:")) ConsumePrefix(path, "//");
   if (path.empty() || path.find("://") != std::string_view::npos) {
-    context.options.RefuseOption("path", "a filesystem source reads a local file or directory");
+    context.options.RefuseOption("path", "a filesystem source reads a local file or directory, or s3://BUCKET/PREFIX");
   }
   return (context.working_directory / path).lexically_normal();
 }
 
-// The table's path is a directory or its only file.
+// The table's path is a directory or its only file. In S3, the name of that file is its whole location.
 std::filesystem::path ResolveFileName(const std::filesystem::path& root, const std::string& name) {
+  if (IsS3Location(root.native())) return name == root.native() ? root : (root / "").concat(name);
   std::error_code error;
   return std::filesystem::is_regular_file(root, error) ? root : root / name;
+}
+
+bool IsHiddenInputName(const std::filesystem::path& name) {
+  return name.native().starts_with('.') || name.native().starts_with('_');
 }
 
 void ValidateMetadata(const TableDefinition& table) {
@@ -173,7 +181,7 @@ class FileSource final : public Source {
  public:
   explicit FileSource(const ConnectorContext& context)
       : table_(context.table),
-        root_(ReadLocalPath(context)),
+        root_(ReadRootPath(context)),
         used_columns_(context.used_columns),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kInherited)) {
     OptionReader& options = context.options;
@@ -401,6 +409,24 @@ class FileSource final : public Source {
   }
 
   std::set<std::string> ListFileNames() const {
+    std::set<std::string> names = IsS3Location(root_.native()) ? ListObjectNames() : ListLocalFileNames();
+    if (names.size() > size_t{1} << kPartitionIndexBits) {
+      throw JobError("table '{}' has {} files; the limit is {}", table_->name, names.size(), 1 << kPartitionIndexBits);
+    }
+    return names;
+  }
+
+  std::set<std::string> ListObjectNames() const {
+    if (ReadFileStatus(root_)) return MatchesPathPattern(root_) ? std::set{root_.native()} : std::set<std::string>();
+    std::set<std::string> names = ListS3Files(root_);
+    if (names.empty()) throw JobError("the path {} of table '{}' has no objects", root_.string(), table_->name);
+    std::erase_if(names, [&](const std::string& name) {
+      return std::ranges::any_of(std::filesystem::path(name), IsHiddenInputName) || !MatchesPathPattern(GetPath(name));
+    });
+    return names;
+  }
+
+  std::set<std::string> ListLocalFileNames() const {
     std::set<std::string> names;
     try {
       if (std::filesystem::is_regular_file(root_)) {
@@ -410,8 +436,7 @@ class FileSource final : public Source {
       std::filesystem::recursive_directory_iterator entry(root_,
                                                           std::filesystem::directory_options::follow_directory_symlink);
       for (; entry != end(entry); ++entry) {
-        const std::string file_name = entry->path().filename();
-        if (file_name.starts_with('.') || file_name.starts_with('_')) {
+        if (IsHiddenInputName(entry->path().filename())) {
           entry.disable_recursion_pending();
         } else if (!entry->is_directory() && MatchesPathPattern(entry->path())) {
           names.insert(entry->path().lexically_relative(root_));
@@ -419,9 +444,6 @@ class FileSource final : public Source {
       }
     } catch (const std::filesystem::filesystem_error& error) {
       throw JobError("cannot list {} for table '{}': {}", root_.string(), table_->name, error.code().message());
-    }
-    if (names.size() > size_t{1} << kPartitionIndexBits) {
-      throw JobError("table '{}' has {} files; the limit is {}", table_->name, names.size(), 1 << kPartitionIndexBits);
     }
     return names;
   }

@@ -1,4 +1,4 @@
-"""Lists and downloads the objects of a test bucket."""
+"""Lists, downloads and uploads the objects of a test bucket."""
 
 import subprocess
 import xml.etree.ElementTree as ElementTree
@@ -7,10 +7,18 @@ from urllib.parse import quote
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY
 
 
-def download(minio, path):
-    options = ["--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+def send_s3_request(minio, path, *curl_options):
+    options = [*curl_options, "--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]
     options += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
     return subprocess.check_output(["curl", *options, f"http://127.0.0.1:{minio.port}/{BUCKET}/{path}"])
+
+
+def download(minio, path):
+    return send_s3_request(minio, path)
+
+
+def upload_file(minio, file_path, key):
+    send_s3_request(minio, quote(key), "--upload-file", file_path)
 
 
 def list_keys(minio, prefix):

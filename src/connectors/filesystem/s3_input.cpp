@@ -1,0 +1,84 @@
+#include "connectors/filesystem/s3_input.h"
+
+#include <absl/strings/str_split.h>
+#include <xxhash.h>
+
+#include "common/error.h"
+#include "store/s3_store.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kPartialContent = 206;
+
+// Returns the bucket and the key.
+std::pair<std::string, std::string> SplitLocation(const std::string& location) {
+  return absl::StrSplit(location.substr(location.find("://") + 3), absl::MaxSplits('/', 1));
+}
+
+std::vector<S3ObjectInfo> ListObjects(const std::string& bucket, const std::string& prefix) {
+  const S3Options options = ReadS3Environment();
+  if (options.endpoint.find(',') != std::string::npos) {
+    throw JobError("a source cannot read s3://{}/{}, because the environment names several S3 endpoints", bucket,
+                   prefix);
+  }
+  return ListS3Objects(options, bucket, prefix);
+}
+
+std::optional<S3ObjectInfo> FindObject(const std::string& location) {
+  const auto [bucket, key] = SplitLocation(location);
+  if (key.empty() || key.ends_with('/')) return std::nullopt;
+  const std::vector<S3ObjectInfo> objects = ListObjects(bucket, key);
+  return !objects.empty() && objects.front().key == key ? std::optional(objects.front()) : std::nullopt;
+}
+
+InputFileStatus GetFileStatus(const S3ObjectInfo& object) {
+  return {static_cast<int64_t>(object.size), object.modification_time_ms,
+          static_cast<int64_t>(XXH3_64bits(object.entity_tag.data(), object.entity_tag.size()))};
+}
+
+class S3Content final : public FileContent {
+ public:
+  explicit S3Content(const std::string& location)
+      : location_(location), client_(ReadS3Environment(), SplitLocation(location).first) {}
+
+  size_t Read(uint64_t position, std::span<char> output) override {
+    if (!object_) object_ = FindObject(location_);
+    if (!object_) throw JobError("the object does not exist");
+    const uint64_t end = std::min(position + output.size(), object_->size);
+    if (position >= end) return 0;
+    const S3Response response = client_.Send(
+        {.method = "GET",
+         .key = object_->key,
+         .headers = {fmt::format("Range: bytes={}-{}", position, end - 1), "If-Match: " + object_->entity_tag}});
+    if (response.status != kPartialContent || response.body.size() != end - position) {
+      throw JobError("the object was replaced or deleted while the job read it: HTTP status {}", response.status);
+    }
+    return response.body.copy(output.data(), output.size());
+  }
+
+ private:
+  const std::string location_;
+  S3Client client_;
+  std::optional<S3ObjectInfo> object_;
+};
+
+}  // namespace
+
+std::set<std::string> ListS3Files(const std::string& location) {
+  const auto [bucket, prefix] = SplitLocation(location.ends_with('/') ? location : location + '/');
+  std::set<std::string> files;
+  for (const S3ObjectInfo& object : ListObjects(bucket, prefix)) files.insert(object.key.substr(prefix.size()));
+  return files;
+}
+
+std::optional<InputFileStatus> ReadS3FileStatus(const std::string& location) {
+  const std::optional<S3ObjectInfo> object = FindObject(location);
+  return object ? std::optional(GetFileStatus(*object)) : std::nullopt;
+}
+
+std::unique_ptr<FileContent> OpenS3Content(const std::string& location) {
+  return std::make_unique<S3Content>(location);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,85 @@
+"""A filesystem source reads objects in S3 as it reads local files."""
+
+import datetime
+import gzip
+import json
+
+import pyarrow
+import pyarrow.parquet
+import pytest
+from background_process import RunningJob
+from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
+from minio_server import BUCKET
+from s3_jobs import upload_file
+
+JOB_TEMPLATE = """
+CREATE TABLE archive (id INT, created TIMESTAMP(3), name STRING METADATA FROM 'file.name',
+  WATERMARK FOR created AS created) WITH ('connector' = 'filesystem', 'path' = '{path}', 'format' = '{format}');
+CREATE TABLE bid (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+WITH ('connector' = 'vireo-generator', 'scale' = '0.0002', 'partitions' = '8', 'duration' = '300 s',
+      'real-time' = '{is_real_time}', 'start-time' = '2025-01-01 00:00:00');
+CREATE TABLE totals (created TIMESTAMP(3), name STRING, total INT)
+WITH ('connector' = 'filesystem', 'path' = 'output/totals', 'format' = 'csv');
+-- The generator holds the watermark, so that the job can be stopped within each file.
+CREATE VIEW merged AS SELECT * FROM archive UNION ALL SELECT 0, event_time, 'bid' FROM bid;
+INSERT INTO totals SELECT window_start, name, SUM(id)
+FROM TUMBLE(TABLE merged, DESCRIPTOR(created), INTERVAL '1' SECOND) GROUP BY window_start, window_end, name;
+"""
+
+
+@pytest.fixture(autouse=True)
+def use_test_server(minio, monkeypatch):
+    for name, value in minio.get_environment().items():
+        monkeypatch.setenv(name, value)
+
+
+def write_job(directory, path, extension="json", is_real_time="false"):
+    sql = JOB_TEMPLATE.format(path=path, format=extension.removesuffix(".gz"), is_real_time=is_real_time)
+    (directory / "job.sql").write_text(sql)
+
+
+def create_object(minio, directory, name, first_id):
+    """Writes the same file to `directory`/archive and below the key prefix with the name of `directory`."""
+    start_time = datetime.datetime(2025, 1, 1)
+    rows = [
+        {"id": first_id + index, "created": start_time + datetime.timedelta(seconds=index)} for index in range(9000)
+    ]
+    content = "".join(json.dumps(row, default=str) + "\n" for row in rows).encode()
+    path = directory / "archive" / name
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if name.endswith(".parquet"):
+        pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), path)
+    else:
+        path.write_bytes(gzip.compress(content) if name.endswith(".gz") else content)
+    upload_file(minio, path, f"{directory.name}/{name}")
+
+
+@pytest.mark.parametrize("extension", ["json", "json.gz", "parquet"])
+def test_objects_give_the_rows_of_local_files_through_a_kill_and_a_replacement(tmp_path, minio, extension):
+    for index, name in enumerate(["partition=0/bid+0 é", "partition=1/bid+1", "_temporary/a", "partition=1/.b"]):
+        create_object(minio, tmp_path, f"{name}.{extension}", index)
+    write_job(tmp_path, "archive", extension)
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    location = f"s3://{BUCKET}/{tmp_path.name}"
+    write_job(tmp_path, location, extension, is_real_time="true")
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: read_committed_rows(tmp_path / "output"), "the first window")
+
+    write_job(tmp_path, location, extension)
+    create_object(minio, tmp_path, f"partition=1/bid+1.{extension}", 7)
+    assert "the file was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    create_object(minio, tmp_path, f"partition=1/bid+1.{extension}", 1)
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
+    rows = read_committed_rows(tmp_path / "output")
+    assert len(rows["totals"]) > 18000
+    assert rows == read_committed_rows(tmp_path / "expected")
+    run_lockstep(tmp_path, "verify", "job.sql")
+
+
+def test_path_names_one_object_or_none(tmp_path, minio):
+    write_job(tmp_path, f"s3a://{BUCKET}/{tmp_path.name}/bids.json")
+    assert "has no objects" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    for name in ("bids.json", "bids.json.old"):
+        create_object(minio, tmp_path, name, 0)
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
+    assert sum(b"bids.json" in row for row in read_committed_rows(tmp_path / "output")["totals"]) == 9000
