@@ -66,7 +66,7 @@ class CopyBenchmark:
             return self._database.execute_sql(CHECKSUM_QUERY.format(name))[0]
         files = f"(SELECT {quantifier} * FROM read_{kind}('{self._directory}/{kind}_{name}/part-*'))"
         table = f"(SELECT bid_id, price::DECIMAL(12, 4) AS price, user_id::VARCHAR AS user_id FROM {files})"
-        return str(duckdb.sql(CHECKSUM_QUERY.format(table)).fetchall()[0][0])
+        return str(duckdb.execute(CHECKSUM_QUERY.format(table)).fetchall()[0][0])
 
     def _format_options(self, kind: str, name: str) -> str:
         options = {"connector": "filesystem", "path": f"{self._directory}/{kind}_{name}", "format": kind}

@@ -87,7 +87,7 @@ class BulkFormat::BlockEncoder final : public Encoder {
   const BulkFormat& format_;
 };
 
-class BulkFormat::BlockConverter final : public FileWriter {
+class BulkFormat::BlockConverter final : public FileAssembler {
  public:
   BlockConverter(const BulkFormat& format, ByteConsumer consume)
       : format_(format), writer_(format.CreateWriter(std::move(consume))) {}
@@ -139,7 +139,7 @@ std::unique_ptr<Decoder> BulkFormat::CreateDecoder(const std::vector<FieldPath>&
 
 std::unique_ptr<Encoder> BulkFormat::CreateEncoder() const { return std::make_unique<BlockEncoder>(*this); }
 
-std::unique_ptr<FileWriter> BulkFormat::CreateFileWriter(ByteConsumer consume) const {
+std::unique_ptr<FileAssembler> BulkFormat::CreateFileAssembler(ByteConsumer consume) const {
   return std::make_unique<BlockConverter>(*this, std::move(consume));
 }
 

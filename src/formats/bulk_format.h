@@ -49,8 +49,8 @@ class BulkWriter {
 // A format whose files have a footer, so that they cannot be concatenated or divided into records.
 //
 // A source reads columns with a BulkReader, and gives them to the format's decoders by Decoder::SetBulkRows. A sink
-// stages blocks of packed rows, which its FileWriter converts. Each block ends with GetFileHeader, which no file has.
-// The format must outlive its encoders and writers.
+// stages blocks of packed rows, which its FileAssembler converts. Each block ends with GetFileHeader, which no file
+// has. The format must outlive its encoders and writers.
 class BulkFormat : public Format {
  public:
   // `writer_settings` describes every option that changes the bytes of a file.
@@ -74,7 +74,7 @@ class BulkFormat : public Format {
                                          const DecodeOptions& decode_options) const final;
   std::unique_ptr<Encoder> CreateEncoder() const final;
   std::string GetFileHeader() const final { return block_marker_; }
-  std::unique_ptr<FileWriter> CreateFileWriter(ByteConsumer consume) const final;
+  std::unique_ptr<FileAssembler> CreateFileAssembler(ByteConsumer consume) const final;
 
  private:
   class BlockEncoder;

@@ -10,9 +10,9 @@
 namespace lockstep {
 namespace {
 
-class ConcatenatingWriter final : public FileWriter {
+class ConcatenatingAssembler final : public FileAssembler {
  public:
-  explicit ConcatenatingWriter(ByteConsumer consume) : consume_(std::move(consume)) {}
+  explicit ConcatenatingAssembler(ByteConsumer consume) : consume_(std::move(consume)) {}
 
   void AppendStagedBytes(std::string_view staged_bytes) override { consume_(staged_bytes); }
   void FinishFile() override {}
@@ -23,9 +23,9 @@ class ConcatenatingWriter final : public FileWriter {
 
 }  // namespace
 
-std::unique_ptr<FileWriter> Format::CreateFileWriter(ByteConsumer consume) const {
+std::unique_ptr<FileAssembler> Format::CreateFileAssembler(ByteConsumer consume) const {
   consume(GetFileHeader());
-  return std::make_unique<ConcatenatingWriter>(std::move(consume));
+  return std::make_unique<ConcatenatingAssembler>(std::move(consume));
 }
 
 std::unique_ptr<RecordSplitter> Format::CreateSplitter() const { return std::make_unique<LineSplitter>(); }

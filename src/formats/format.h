@@ -140,9 +140,9 @@ class RecordSplitter {
 using ByteConsumer = std::function<void(std::string_view bytes)>;
 
 // Turns the results of a file encoder into one file. Not thread-safe.
-class FileWriter {
+class FileAssembler {
  public:
-  virtual ~FileWriter() = default;
+  virtual ~FileAssembler() = default;
   virtual void AppendStagedBytes(std::string_view staged_bytes) = 0;
   virtual void FinishFile() = 0;
 };
@@ -172,8 +172,8 @@ class Format {
   virtual std::string GetFileHeader() const { return ""; }
   virtual std::unique_ptr<Encoder> CreateFileEncoder() const { return CreateEncoder(); }
 
-  // The writer passes the file's bytes to `consume`. Only that of a BulkFormat does more than concatenate.
-  virtual std::unique_ptr<FileWriter> CreateFileWriter(ByteConsumer consume) const;
+  // The assembler passes the file's bytes to `consume`. Only that of a BulkFormat does more than concatenate.
+  virtual std::unique_ptr<FileAssembler> CreateFileAssembler(ByteConsumer consume) const;
 
   virtual const BulkFormat* GetBulkFormat() const { return nullptr; }
 };

@@ -85,9 +85,9 @@ class FilePublisher final : public SinkPublisher {
 
   std::string ConvertStagedBytes(std::span<const std::string_view> parts) const {
     std::string content;
-    const auto writer = sink_->format->CreateFileWriter([&](std::string_view bytes) { content += bytes; });
-    for (const std::string_view part : parts) writer->AppendStagedBytes(part);
-    writer->FinishFile();
+    const auto assembler = sink_->format->CreateFileAssembler([&](std::string_view bytes) { content += bytes; });
+    for (const std::string_view part : parts) assembler->AppendStagedBytes(part);
+    assembler->FinishFile();
     return content;
   }
 

@@ -178,7 +178,7 @@ class FileRoller {
     CheckSpool(spool != nullptr);
     std::string input_key;
     size_t size = 0;
-    const std::unique_ptr<FileWriter> writer = options_.format->CreateFileWriter([&](std::string_view bytes) {
+    const std::unique_ptr<FileAssembler> assembler = options_.format->CreateFileAssembler([&](std::string_view bytes) {
       CheckSpool(std::fwrite(bytes.data(), 1, bytes.size(), spool.get()) == bytes.size());
       size += bytes.size();
     });
@@ -197,9 +197,9 @@ class FileRoller {
             options_.description, input_key, content->size());
       }
       CheckFileBlocks(options_, *content, "the file " + input_key);
-      writer->AppendStagedBytes(*content);
+      assembler->AppendStagedBytes(*content);
     }
-    writer->FinishFile();
+    assembler->FinishFile();
     CheckSpool(std::fflush(spool.get()) == 0);
     void* const mapping = mmap(nullptr, size, PROT_READ, MAP_SHARED, fileno(spool.get()), 0);
     CheckSpool(mapping != MAP_FAILED);
