@@ -32,6 +32,9 @@ So Parquet costs about twice as much as JSON, and the goal was less. With every 
 string dictionaries 5%) and 17% in libc and jemalloc. Next: read flat columns through `parquet::ColumnReader` straight into `Column`s, with strings that point into one copy of each
 dictionary, and reuse page buffers between files.
 
+One run of `bench/run_connectors.py` with 1.5 million bids, on the same loaded machine: JSON to Parquet took 1.30 CPU-s per million rows beside Flink's 9.83, and Parquet to
+JSON 1.95 beside 15.34.
+
 ## Wrong guesses
 
 - That Flink reads whatever Arrow writes by default. It fails on booleans in data pages of version 2, and on a DECIMAL with a dictionary. It cannot read a nested INT64 timestamp, even its own.

@@ -22,6 +22,17 @@ Forty sinks on three nodes would exceed the server's 100 sessions, so a process 
 The first version wrote a unit in one transaction, and so used one core of the server: 0.37 million rows per second beside Flink's 0.31 with four sessions (one run of
 `bench/run_connectors.py` with 1.5 million rows, on a loaded machine). A unit is now written in rounds of 8 MiB, each in up to 8 parts with their own rows in the unit table.
 
+One later run of the same size, with 4 threads for each engine, on a machine with a load of 25 or more. Wall times include start-up, which takes Flink 7 to 18 s there, and
+Lockstep had 8 sessions to Flink's 4. So these do not show whether the goal of twice Flink's rate is met; that needs a quiet machine.
+
+| Case | Wall time, Lockstep and Flink | CPU-s per million rows, without the server |
+|---|---|---|
+| Append | 3.4 and 26.3 s | 1.65 and 9.59 |
+| Upsert | 13.9 and 19.2 s | 2.71 and 20.37 |
+| Source | 3.7 and 17.5 s | 3.36 and 7.82 |
+
+Upserts are probably no faster than Flink's. Next: try a plain COPY under a savepoint first, since the keys of a new window are rarely in the table.
+
 ## Upserts
 
 Units of different shards have no order, so after rescaling an older total could replace a newer one. A sink with a key therefore has a `SinkPartitioner`, like a topic, and
