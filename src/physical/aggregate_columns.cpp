@@ -207,7 +207,7 @@ std::vector<StreamId> AggregateColumns::PlanInput(const std::vector<StreamId>& s
   }
   const std::string description =
       fmt::format("Calc {}{}", fmt::join(texts, ", "), filter_ ? " where " + ToString(*filter_) : "");
-  std::shared_ptr<const Transform> calc = CreateCalcTransform(filter_, projections);
+  std::shared_ptr<const ExpressionTransform> calc = CreateCalcTransform(filter_, projections);
   if (validates_times) calc = AddTimeValidation(std::move(calc));
   const std::vector<int> truncated_columns = FindTruncatedColumns(schema);
   std::vector<StreamId> outputs;

@@ -10,6 +10,7 @@
 #include "native/window_assign_transform.h"
 #include "physical/aggregate_planner.h"
 #include "physical/chain_planner.h"
+#include "physical/common_expressions.h"
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/operator_steps.h"
@@ -94,6 +95,7 @@ class PhysicalPlanner {
     }
     builder_.Finish();
     UniteStreams(added_streams_, plan_.nodes);
+    ShareCommonExpressions(plan_.nodes);
     plan_.pipelines = pipelines_.pipelines();
   }
 

@@ -84,6 +84,32 @@ int64_t CountNodes(const PhysicalPlan& plan, std::string_view prefix) {
 
 QueryReport GetReport(const std::string& query) { return PlanQueries({query}).query_reports.front(); }
 
+std::vector<std::string> ListCommonExpressions(const std::vector<std::string>& queries) {
+  std::vector<std::string> descriptions;
+  for (const PhysicalNode& node : PlanQueries(queries).nodes) {
+    if (node.description.starts_with("Compute once")) descriptions.push_back(node.description);
+  }
+  return descriptions;
+}
+
+TEST(PhysicalPlanTest, ComputesRepeatedCallsOnce) {
+  EXPECT_THAT(
+      ListCommonExpressions({"SELECT k, x FROM a WHERE MOD(v, 5) = 1", "SELECT k, x FROM a WHERE MOD(v, 5) = 2"}),
+      testing::ElementsAre(testing::MatchesRegex(R"(Compute once MOD\(\$[0-9], [^,]*\))")));
+  EXPECT_THAT(ListCommonExpressions({"SELECT k, FLOOR(ABS(x)) * FLOOR(ABS(x)) FROM a"}),
+              testing::ElementsAre(testing::MatchesRegex(R"(Compute once FLOOR\(ABS\(\$[0-9]\)\))")));
+  EXPECT_THAT(ListCommonExpressions({MakeAggregate("a", "SUM(ABS(x))"), MakeAggregate("a", "COUNT(ABS(x))")}),
+              SizeIs(1));
+}
+
+TEST(PhysicalPlanTest, SharesNoCallThatCanFailOrThatOnlySomeRowsNeed) {
+  EXPECT_THAT(ListCommonExpressions({"SELECT k, x FROM a WHERE k / v = 1", "SELECT k, x FROM a WHERE k / v = 2"}),
+              IsEmpty());
+  EXPECT_THAT(ListCommonExpressions({"SELECT k, x FROM a WHERE v = 1 AND MD5(unused) < 'a'",
+                                     "SELECT k, x FROM a WHERE v = 2 AND MD5(unused) < 'a'"}),
+              IsEmpty());
+}
+
 TEST(PhysicalPlanTest, ReadsEachTableOnceWithOnlyTheNeededFields) {
   const auto sources = CollectSteps<SourceStep>(PlanQueries({"SELECT k, 1E0 FROM b", "SELECT k, x FROM b"}));
   ASSERT_THAT(sources, SizeIs(1));

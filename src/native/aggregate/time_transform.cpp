@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "native/aggregate/slice_tables.h"
-#include "native/expression/column_evaluator.h"
 #include "native/window_assigner.h"
 #include "plan/fire_time_order.h"
 #include "types/record_error.h"
@@ -62,9 +61,9 @@ class TimeTransform final : public Transform {
   std::vector<ColumnEvaluator> conditions_;
 };
 
-class TimeValidation final : public Transform {
+class TimeValidation final : public ExpressionTransform {
  public:
-  explicit TimeValidation(std::shared_ptr<const Transform> transform) : transform_(std::move(transform)) {}
+  explicit TimeValidation(std::shared_ptr<const ExpressionTransform> transform) : transform_(std::move(transform)) {}
 
   Batch Apply(const Batch& input) const override {
     Batch output = transform_->Apply(input);
@@ -72,13 +71,19 @@ class TimeValidation final : public Transform {
     return output;
   }
 
+  std::vector<ExpressionUse> ListExpressions() const override { return transform_->ListExpressions(); }
+
+  std::shared_ptr<const ExpressionTransform> ReplaceExpressions(const Replacement& replace) const override {
+    return AddTimeValidation(transform_->ReplaceExpressions(replace));
+  }
+
  private:
-  std::shared_ptr<const Transform> transform_;
+  std::shared_ptr<const ExpressionTransform> transform_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Transform> AddTimeValidation(std::shared_ptr<const Transform> transform) {
+std::shared_ptr<const ExpressionTransform> AddTimeValidation(std::shared_ptr<const ExpressionTransform> transform) {
   return std::make_shared<TimeValidation>(std::move(transform));
 }
 

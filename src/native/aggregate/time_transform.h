@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "expression/expression.h"
-#include "native/operator.h"
+#include "native/expression/column_evaluator.h"
 
 namespace lockstep {
 
@@ -28,6 +28,6 @@ std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> tim
                                                      const std::vector<ExpressionPtr>& conditions);
 
 // Makes `transform`, which outputs the input of an aggregate, throw as the aggregate does for a NULL event time.
-std::shared_ptr<const Transform> AddTimeValidation(std::shared_ptr<const Transform> transform);
+std::shared_ptr<const ExpressionTransform> AddTimeValidation(std::shared_ptr<const ExpressionTransform> transform);
 
 }  // namespace lockstep

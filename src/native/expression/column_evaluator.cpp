@@ -9,7 +9,7 @@
 namespace lockstep {
 namespace {
 
-class CalcTransform final : public Transform {
+class CalcTransform final : public ExpressionTransform {
  public:
   CalcTransform(const ExpressionPtr& filter, const std::vector<ExpressionPtr>& projections) {
     if (filter) filter_.emplace(filter);
@@ -24,6 +24,19 @@ class CalcTransform final : public Transform {
   Batch Apply(const Batch& input) const override {
     if (input.row_count == 0) return {};
     return ApplyWithRowErrors(input, [this](const Batch& rows) { return FilterAndProject(rows); });
+  }
+
+  std::vector<ExpressionUse> ListExpressions() const override {
+    std::vector<ExpressionUse> uses;
+    if (filter_) uses.push_back({filter_->expression()});
+    for (const ColumnProgram& projection : projections_) uses.push_back({projection.expression(), !filter_});
+    return uses;
+  }
+
+  std::shared_ptr<const ExpressionTransform> ReplaceExpressions(const Replacement& replace) const override {
+    std::vector<ExpressionPtr> projections;
+    std::ranges::transform(projections_, std::back_inserter(projections), replace, &ColumnProgram::expression);
+    return CreateCalcTransform(filter_ ? replace(filter_->expression()) : nullptr, projections);
   }
 
  private:
@@ -65,7 +78,29 @@ class CheckTransform final : public Transform {
   std::shared_ptr<const Transform> next_;
 };
 
+class PrependingTransform final : public Transform {
+ public:
+  explicit PrependingTransform(const std::vector<ExpressionPtr>& expressions)
+      : programs_(expressions.begin(), expressions.end()) {}
+
+  Batch Apply(const Batch& input) const override {
+    if (input.row_count == 0) return {};
+    return ApplyWithRowErrors(input, [this](Batch rows) {
+      rows.columns.insert(rows.columns.begin(), programs_.size(), nullptr);
+      for (size_t index = 0; index < programs_.size(); ++index) rows.columns[index] = programs_[index].Evaluate(rows);
+      return rows;
+    });
+  }
+
+ private:
+  std::vector<ColumnProgram> programs_;
+};
+
 }  // namespace
+
+std::shared_ptr<const Transform> CreatePrependingTransform(const std::vector<ExpressionPtr>& expressions) {
+  return std::make_shared<PrependingTransform>(expressions);
+}
 
 std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks,
                                                       std::shared_ptr<const Transform> next) {
@@ -76,8 +111,8 @@ ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression) {
   return [program = ColumnProgram(expression)](const Batch& input) { return program.Evaluate(input); };
 }
 
-std::shared_ptr<const Transform> CreateCalcTransform(const ExpressionPtr& filter,
-                                                     const std::vector<ExpressionPtr>& projections) {
+std::shared_ptr<const ExpressionTransform> CreateCalcTransform(const ExpressionPtr& filter,
+                                                               const std::vector<ExpressionPtr>& projections) {
   return std::make_shared<CalcTransform>(filter, projections);
 }
 

@@ -15,9 +15,26 @@ using ColumnEvaluator = std::function<ColumnPtr(const Batch& input)>;
 
 ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression);
 
+struct ExpressionUse {
+  ExpressionPtr expression;
+  bool reads_all_rows = true;  // No filter precedes it.
+};
+
+// A transform that reads the columns of its input only through expressions.
+class ExpressionTransform : public Transform {
+ public:
+  using Replacement = std::function<ExpressionPtr(const ExpressionPtr& expression)>;
+
+  virtual std::vector<ExpressionUse> ListExpressions() const = 0;
+  virtual std::shared_ptr<const ExpressionTransform> ReplaceExpressions(const Replacement& replace) const = 0;
+};
+
 // Outputs `projections` for the rows whose `filter`, which may be nullptr, is TRUE. Only those rows can fail it.
-std::shared_ptr<const Transform> CreateCalcTransform(const ExpressionPtr& filter,
-                                                     const std::vector<ExpressionPtr>& projections);
+std::shared_ptr<const ExpressionTransform> CreateCalcTransform(const ExpressionPtr& filter,
+                                                               const std::vector<ExpressionPtr>& projections);
+
+// Outputs `expressions` and then the columns of its input. They refer to that output, and each only to earlier results.
+std::shared_ptr<const Transform> CreatePrependingTransform(const std::vector<ExpressionPtr>& expressions);
 
 // Evaluates `checks` for their errors, and outputs its input, or the result of the Calc `next`.
 std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks,

@@ -67,6 +67,11 @@ constexpr auto kClearIfSet = [](uint8_t target, uint8_t source) -> uint8_t { ret
 
 }  // namespace
 
+bool SkipsMaskedRows(const Expression& argument) {
+  return (argument.kernel && (argument.kernel->can_fail() || GetStorage(argument.type) == Storage::kString)) ||
+         std::ranges::any_of(argument.arguments, [](const ExpressionPtr& part) { return SkipsMaskedRows(*part); });
+}
+
 std::vector<uint32_t> SelectRows(std::span<const uint8_t> mask) {
   constexpr uint64_t kBitGatherer = 0x0102040810204080;  // Moves bit 0 of each byte into the top byte of a product.
   std::vector<uint32_t> rows(mask.size());
@@ -94,10 +99,8 @@ ColumnProgram::ColumnProgram(ExpressionPtr expression) : expression_(std::move(e
     constant->SetValue(0, expression_->literal);
     constant_ = std::move(constant);
   }
-  const Kernel* kernel = expression_->kernel.get();
-  skips_masked_rows_ = kernel != nullptr && (kernel->can_fail() || GetStorage(expression_->type) == Storage::kString);
   for (const ExpressionPtr& argument : expression_->arguments) {
-    skips_masked_rows_ |= arguments_.emplace_back(argument).skips_masked_rows_;
+    arguments_.emplace_back(argument).skips_masked_rows_ = !expression_->kernel && SkipsMaskedRows(*argument);
   }
 }
 

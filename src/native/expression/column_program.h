@@ -18,6 +18,8 @@ class ColumnProgram {
   // nullptr.
   ColumnPtr Evaluate(const Batch& input) const;
 
+  const ExpressionPtr& expression() const { return expression_; }
+
  private:
   // One byte for each row, 0 or 1.
   using RowMask = std::vector<uint8_t>;
@@ -35,9 +37,12 @@ class ColumnProgram {
   ExpressionPtr expression_;
   std::vector<ColumnProgram> arguments_;
   ColumnPtr constant_;
-  // Whether evaluating a row whose result is not needed could fail, or costs more than selecting the other rows.
   bool skips_masked_rows_ = false;
 };
+
+// Whether an argument of AND, OR or CASE is evaluated only for the rows that need it, because the others could fail, or
+// cost more than selecting rows does.
+bool SkipsMaskedRows(const Expression& argument);
 
 // Returns the indexes of the bytes of `mask` that are 1. The others must be 0.
 std::vector<uint32_t> SelectRows(std::span<const uint8_t> mask);
