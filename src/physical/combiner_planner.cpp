@@ -1,5 +1,7 @@
 #include "physical/combiner_planner.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <numeric>
 #include <optional>
@@ -48,14 +50,51 @@ CombinerOutput BindOutput(const BoundAggregate& aggregate, AggregateColumns& col
   return output;
 }
 
-bool CanShareCombiner(std::span<const BoundAggregate* const> aggregates) {
-  const int64_t shortest_length = GetSliceLength(std::ranges::min(aggregates, {}, GetSliceLength));
-  if (ComputeCommonSliceLength(aggregates) < shortest_length / kMaxSliceDivisor) return false;
-  AggregateColumns columns(aggregates);
-  std::vector<AccumulatorSpec> specs;
-  for (const BoundAggregate* aggregate : aggregates) BindOutput(*aggregate, columns, specs);
-  return specs.size() <= kMaxAccumulatorCount;
-}
+// Tests subsets of one list of aggregates. It binds each aggregate once, because grouping tests it many times.
+class SharingTest {
+ public:
+  explicit SharingTest(std::span<const BoundAggregate* const> aggregates) {
+    AggregateColumns columns(aggregates);
+    std::vector<AccumulatorSpec> specs;
+    for (const BoundAggregate* aggregate : aggregates) {
+      Requirements& requirements = requirements_[aggregate];
+      requirements.slice_length = GetSliceLength(aggregate);
+      requirements.filter_column = columns.AddFilter(*aggregate);
+      const CombinerOutput output = BindOutput(*aggregate, columns, specs);
+      requirements.filtered_accumulators = output.accumulators;
+      if (output.presence_accumulator >= 0) requirements.filtered_accumulators.push_back(output.presence_accumulator);
+      for (const AccumulatorSpec& spec : columns.AddAccumulators(*aggregate, /*applies_filter=*/false))
+        requirements.accumulators.push_back(FindOrAppend(specs, spec));
+    }
+  }
+
+  bool CanShareCombiner(std::span<const BoundAggregate* const> aggregates) const {
+    const Requirements& first = requirements_.at(aggregates.front());
+    const bool has_common_filter = std::ranges::all_of(aggregates, [&](const BoundAggregate* aggregate) {
+      return requirements_.at(aggregate).filter_column == first.filter_column;
+    });
+    int64_t shortest_length = first.slice_length;
+    std::vector<int> accumulators;
+    for (const BoundAggregate* aggregate : aggregates) {
+      const Requirements& requirements = requirements_.at(aggregate);
+      shortest_length = std::min(shortest_length, requirements.slice_length);
+      for (const int accumulator : has_common_filter ? requirements.accumulators : requirements.filtered_accumulators)
+        FindOrAppend(accumulators, accumulator);
+    }
+    return accumulators.size() <= kMaxAccumulatorCount &&
+           ComputeCommonSliceLength(aggregates) >= shortest_length / kMaxSliceDivisor;
+  }
+
+ private:
+  struct Requirements {
+    int64_t slice_length = 0;
+    int filter_column = -1;
+    std::vector<int> accumulators;           // If all aggregates of the combiner have the same filter.
+    std::vector<int> filtered_accumulators;  // Otherwise.
+  };
+
+  absl::flat_hash_map<const BoundAggregate*, Requirements> requirements_;
+};
 
 // Whether every slice boundary of `coarse` is one of `fine`.
 bool CanRollUp(const WindowAssigner& fine, const WindowAssigner& coarse) {
@@ -125,7 +164,8 @@ std::optional<std::vector<int>> FindKeys(const BoundAggregate& coarse, const Bou
 
 // A roll-up saves a lookup for each row if both groups read every row. The values of a COUNT(DISTINCT), which belong to
 // no query, are unlikely to repeat enough.
-bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine, const AggregateSettings& settings) {
+bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine, const AggregateSettings& settings,
+                  const SharingTest& sharing) {
   const auto reads_all_rows = [](const CombinerGroup& group) {
     return group.roll_ups.empty() && std::ranges::any_of(group.aggregates, [](const BoundAggregate* aggregate) {
              return !aggregate->filter && !aggregate->request->query_indexes.empty();
@@ -143,7 +183,7 @@ bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine, const 
   // A checkpoint ends the slices of the finer key anyway, so the roll-up may shorten them to its interval.
   return ComputeCommonSliceLength(all) >=
              std::min(ComputeCommonSliceLength(fine.aggregates), settings.checkpoint_interval_ms) &&
-         CanShareCombiner(all);
+         sharing.CanShareCombiner(all);
 }
 
 // Adds `first_level`, coarser levels with its keys, and their `outputs`.
@@ -164,17 +204,19 @@ std::vector<const BoundAggregate*> CombinerGroup::ListAll() const {
 
 std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates,
                                            const AggregateSettings& settings) {
+  if (aggregates.empty()) return {};
+  const SharingTest sharing(aggregates);
   std::vector<CombinerGroup> groups;
   for (const BoundAggregate* aggregate : aggregates) {
     const auto group = std::ranges::find_if(groups, [&](const CombinerGroup& candidate) {
       return candidate.aggregates.front()->grouping_signature == aggregate->grouping_signature &&
-             CanShareCombiner(CombinerGroup{candidate.aggregates, {aggregate}}.ListAll());
+             sharing.CanShareCombiner(CombinerGroup{candidate.aggregates, {aggregate}}.ListAll());
     });
     (group == groups.end() ? groups.emplace_back() : *group).aggregates.push_back(aggregate);
   }
   for (CombinerGroup& coarse : groups) {
-    const auto fine =
-        std::ranges::find_if(groups, [&](const CombinerGroup& other) { return ShouldRollUp(coarse, other, settings); });
+    const auto fine = std::ranges::find_if(
+        groups, [&](const CombinerGroup& other) { return ShouldRollUp(coarse, other, settings, sharing); });
     if (fine != groups.end()) fine->roll_ups = std::exchange(coarse.aggregates, {});
   }
   std::erase_if(groups, [](const CombinerGroup& group) { return group.aggregates.empty(); });
