@@ -77,3 +77,14 @@ writes its escape. The second version had four more faults.
 | A cast to CHAR(n) keeps a surrogate only in a string of exactly n characters. The first fix measured the padded string, and made 30 results silently different. | The same test; then the probe | It measures the string before the padding. |
 
 The final probe has 108 expressions, and UNNEST of a decoded array, of SPLIT, of `ARRAY[]` and of a MAP. Of 8,988 results, 7,674 equal Flink's, 1,146 fail the job, 168 are refused, and none differs silently.
+
+## The cost for nested values
+
+Every UNNEST of rows has a check, whose `$HAS_SURROGATE` built a `Value` for each array. The workload `arrays-json` on one thread, in CPU-s for 3.2 million events, one run each on a loaded machine:
+
+| Variant | CPU-s | Decision |
+|---|---|---|
+| Release 0.3.0 | 2.62 | |
+| With the check | 7.25 | |
+| Unpack only a value whose packed bytes can be a surrogate | 2.90 | Kept |
+| Also exempt `$SKIP_NULL_ROWS` and `$ORDINALS`, so that unread fields are again not decoded | 2.60 | Rejected: in 6 of 56 probed queries a JSON sink then got `?` for an element's surrogate, where the job now fails. `KeepCopiedSurrogates` must first follow these functions. |

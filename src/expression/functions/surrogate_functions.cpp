@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "expression/column_loop.h"
 #include "expression/function_registry.h"
 #include "expression/typed_kernel.h"
 
@@ -21,7 +22,7 @@ constexpr size_t kNotFound = std::string_view::npos;
 
 size_t FindEncoded(std::string_view text, Encoding encoding, size_t start_index = 0) {
   size_t index = text.find(encoding.first_byte, start_index);
-  while (index != kNotFound && (text.at(index + 1) & 0xE0) != encoding.second_byte_prefix)
+  while (index != kNotFound && (index + 1 == text.size() || (text[index + 1] & 0xE0) != encoding.second_byte_prefix))
     index = text.find(encoding.first_byte, index + 1);
   return index;
 }
@@ -77,16 +78,32 @@ ExpressionPtr ResolveConversion(FunctionCall& call) {
 
 bool HasSurrogate(std::string_view text) { return FindEncoded(text, kSurrogate) != kNotFound; }
 
+bool HasNestedSurrogate(Value value, const DataType& type) {
+  bool has_surrogate = false;
+  VisitStrings(value, type, [&](std::string_view text) { has_surrogate |= HasSurrogate(text); });
+  return has_surrogate;
+}
+
+// Unpacks only the values whose packed form has the first two bytes of a surrogate, which may also be part of a number.
+ColumnPtr FindNestedSurrogates(std::span<const ColumnPtr> arguments, const DataType& result_type) {
+  const Column& values = *arguments[0];
+  auto result = std::make_shared<Column>(result_type, values.size());
+  PropagateNulls(values, *result);
+  for (size_t row = 0; row < values.size(); ++row) {
+    result->mutable_data<uint8_t>()[row] =
+        HasSurrogate(values.data<StringRef>()[row].view()) && HasNestedSurrogate(values.GetValue(row), values.type());
+  }
+  return result;
+}
+
 ExpressionPtr ResolveSurrogateTest(FunctionCall& call) {
   RequireStringOrNestedArgument(call);
   if (call.GetType(0).kind == TypeKind::kString)
     return call.Bind(TypeKind::kBoolean, [](std::string_view text) { return HasSurrogate(text); });
-  return call.Bind(TypeKind::kBoolean, [type = call.GetType(0)](Row elements) {
-    Value value{std::move(elements)};
-    bool has_surrogate = false;
-    VisitStrings(value, type, [&](std::string_view text) { has_surrogate |= HasSurrogate(text); });
-    return has_surrogate;
-  });
+  return BindWithColumnLoop(
+      call, {TypeKind::kBoolean},
+      [type = call.GetType(0)](Row elements) { return HasNestedSurrogate({std::move(elements)}, type); },
+      FindNestedSurrogates);
 }
 
 }  // namespace

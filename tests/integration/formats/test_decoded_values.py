@@ -132,6 +132,17 @@ def test_a_query_that_shares_its_input_keeps_its_surrogate_check(format_query, c
     assert "half of a surrogate pair" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
 
 
+def test_a_nested_number_with_the_bytes_of_a_surrogate_passes_the_check(tmp_path):
+    numbers = [0x80A0ED, -0x13 << 56]
+    records = [f'{{"id":{index},"items":[{{"word":"?","number":{number}}}]}}' for index, number in enumerate(numbers)]
+    write_partitions(tmp_path / "input", [[*records, '{"id":2}']])
+    query = "SELECT id FROM events CROSS JOIN UNNEST(items) AS u (word, number) WHERE word < 'a' AND number <> 0"
+    run_job(
+        write_job(tmp_path, FILE_SOURCE, FILE_SINK, "id INT, items ARRAY<ROW<word STRING, number BIGINT>>", query=query)
+    )
+    assert read_file_ids(tmp_path) == [0, 1]
+
+
 def test_a_field_name_with_an_invalid_byte_is_audited(tmp_path):
     (tmp_path / "input").mkdir()
     (tmp_path / "input" / "part-0").write_bytes(b'{"id":1}\n{"\xffid":2}\n')
