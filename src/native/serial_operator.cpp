@@ -7,6 +7,7 @@
 #include "native/reordering_operator.h"
 #include "native/sort_key.h"
 #include "native/table_watermark.h"
+#include "native/watermark_tree.h"
 
 namespace lockstep {
 namespace {
@@ -262,6 +263,10 @@ class SerialOperator final : public Operator {
     const auto get_field = [&](size_t column) { return columns[column]->data<int64_t>()[changes.row()]; };
     const bool is_append_order = columns.size() > 2;
     Table& table = FindTable(get_field(0));
+    if (is_append_order && get_field(2) == kTickIndex) {
+      computation_->ProcessTick(table.table_index, get_field(3), output);
+      return 0;
+    }
     if (is_append_order && table.partitions.partition_count() != 1) {  // The snapshot was taken in watermark order.
       table.partitions = TableWatermark(1);
       table.joined_partition_count = 1;

@@ -29,6 +29,7 @@ class SerialComputation {
                                       OperatorOutput& output) {
     return ProcessWatermark(/*table_index=*/-1, watermark, min_watermark, output);
   }
+  virtual void ProcessTick(int /*table_index*/, int64_t /*time_ms*/, OperatorOutput& /*output*/) {}
   virtual void FinishSteps(OperatorOutput& output) = 0;
 
   virtual int64_t GetOutputWatermark() const = 0;

@@ -9,6 +9,9 @@
 
 namespace lockstep {
 
+// Replaces the node index in a row of SourceStep::kWatermarkOutput that reports a tick.
+inline constexpr int64_t kTickIndex = -2;
+
 // A scan, or a stateful operator whose inputs are the scans and stateful operators next below it.
 struct WatermarkNode {
   std::vector<size_t> input_indexes;

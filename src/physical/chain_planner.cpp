@@ -7,6 +7,7 @@
 #include "physical/node_properties.h"
 #include "physical/serial_stage.h"
 #include "physical/watermark_nodes.h"
+#include "plan/state_ttl.h"
 
 namespace lockstep {
 
@@ -99,11 +100,12 @@ void ChainPlanner::ConnectStep(const ReplacedNode& node, const std::vector<Chain
 
 void ChainPlanner::ConnectRoot(OperatorStep& step) {
   const bool has_trailing_rows = step.trailing_rows != TrailingRows::kNone;
-  ConnectStep(
-      root_, ListChainProducers(root_), step,
-      [has_trailing_rows, create_inner = step.create_operator](const OperatorContext& context, TimelineView& timeline) {
-        return CreateTimerStage(timeline, create_inner(context), has_trailing_rows);
-      });
+  const int64_t ttl_ms = GetStateTtl(*root_.logical);
+  const auto create_stage = [=, create_inner = step.create_operator](OperatorContext context, TimelineView& timeline) {
+    context.timeline = &timeline;
+    return CreateTimerStage(timeline, create_inner(context), has_trailing_rows, ttl_ms);
+  };
+  ConnectStep(root_, ListChainProducers(root_), step, create_stage);
 }
 
 std::vector<StreamId> ChainPlanner::AddJoin(const ReplacedNode& node, OperatorStep step) {

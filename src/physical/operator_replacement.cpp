@@ -11,6 +11,7 @@
 #include "plan/check_nodes.h"
 #include "plan/fire_time_order.h"
 #include "plan/idle_inputs.h"
+#include "plan/state_ttl.h"
 
 namespace lockstep {
 namespace {
@@ -166,6 +167,7 @@ void MarkSkippableInputs(ReplacedNode& node, const std::set<int>& skippable_tabl
 }
 
 std::string FindSerialReason(const ReplacedNode& node) {
+  if (GetStateTtl(*node.logical) != 0) return "a state TTL depends on the exact sequence of watermarks and ticks";
   const StreamProperties united = UniteProperties(node.inputs);
   if (IsSerialJoin(*node.logical)) {
     if (node.mode == ExecutionMode::kReference) return node.fallback_reason;

@@ -183,7 +183,7 @@ ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuild
   if (node.mode == ExecutionMode::kNative && HasOperation<DeduplicateNode>(*node.logical)) {
     step.spills_itself = true;
     return [logical = node.logical, emits_sort_keys = node.needs_ordered_output](const OperatorContext& context) {
-      return CreateKeepFirstOperator(*logical, emits_sort_keys, context.pages);
+      return CreateKeepFirstOperator(*logical, emits_sort_keys, context.pages, context.timeline);
     };
   }
   if (node.mode == ExecutionMode::kReference || !HasOperation<WindowJoinNode>(*node.logical))

@@ -23,6 +23,7 @@
 #include "physical/window_order.h"
 #include "plan/failing_result_policy.h"
 #include "plan/result_bounds.h"
+#include "plan/state_ttl.h"
 
 namespace lockstep {
 namespace {
@@ -120,7 +121,10 @@ class PhysicalPlanner {
     for (SharedOperator* shared : ordered_operators_) {
       const ReplacedNode& node = shared->node;
       if (node.depth != depth) continue;
-      operator_scans_ = IsAppendOrder(node) ? ListScanWatermarks(*node.logical) : std::vector<ScanWatermark>();
+      const bool needs_ticks = node.mode == ExecutionMode::kReferenceSubtree ? ContainsStateTtl(*node.logical)
+                                                                             : GetStateTtl(*node.logical) != 0;
+      operator_scans_ =
+          IsAppendOrder(node) ? ListScanWatermarks(*node.logical, needs_ticks) : std::vector<ScanWatermark>();
       operator_identity_ = GetOperatorIdentity(node);
       watermark_nodes_ = operator_scans_.empty() ? std::vector<WatermarkNode>() : ListWatermarkNodes(*node.logical);
       producers_.clear();

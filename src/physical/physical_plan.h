@@ -32,6 +32,7 @@ struct StreamId {
 struct ScanWatermark {
   int table_index = 0;
   std::vector<int> followed_tables;  // While its table is idle, it follows the active ones of these.
+  bool reports_ticks = false;        // For a state TTL. See SourceStep::kWatermarkOutput.
 
   auto operator<=>(const ScanWatermark& other) const = default;
 };
@@ -46,6 +47,7 @@ struct SourceStep {
   // In append order: one row for each change of a scan's watermark, with the columns (id of its table's partition 0,
   // least watermark of that table's scans, index in `scans` or -1 for all scans of the table, the scan's watermark).
   // A change of an operator's floor has its index in `watermark_nodes`, and the table of the first scan.
+  // With `reports_ticks`, a row with kTickIndex and the start of a tick precedes the table's records of that tick.
   static constexpr int kWatermarkOutput = 1;
 
   TablePtr table;
@@ -85,9 +87,12 @@ struct OperatorInput {
   bool is_ordered = false;
 };
 
+class TimelineView;
+
 struct OperatorContext {
   std::vector<int> partition_counts;  // By table index.
   std::shared_ptr<PageAllocator> pages = GetProcessPageAllocator();
+  const TimelineView* timeline = nullptr;  // Inside the root of a chain, which it outlives.
 };
 
 // The state of an operator with one instance that an earlier release ran instead of the current ones.

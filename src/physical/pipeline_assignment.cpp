@@ -36,9 +36,10 @@ ScanMode ChooseScanMode(const LogicalNode& root, const JobConnectors& connectors
 
 }  // namespace
 
-std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node) {
+std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node, bool reports_ticks) {
   std::vector<ScanWatermark> scans;
-  if (ListScannedTables(node).size() > 1) AddScanWatermarks(node, node, scans);
+  if (reports_ticks || ListScannedTables(node).size() > 1) AddScanWatermarks(node, node, scans);
+  for (ScanWatermark& scan : scans) scan.reports_ticks = reports_ticks;
   return scans;
 }
 

@@ -32,6 +32,6 @@ class PipelineAssignment {
 };
 
 // Returns SourceStep::scans for a stateful node in append order, which is empty if the node reads only one table.
-std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node);
+std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node, bool reports_ticks);
 
 }  // namespace lockstep

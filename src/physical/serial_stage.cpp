@@ -13,6 +13,7 @@
 #include "physical/spilling_row_operator.h"
 #include "physical/state_estimate.h"
 #include "physical/value_block.h"
+#include "plan/state_ttl.h"
 #include "reference/operator_tree.h"
 
 namespace lockstep {
@@ -204,6 +205,8 @@ class ReferenceStage final : public SerialStage, private RowCollector {
     return output;
   }
 
+  void ProcessTick(int64_t time_ms) override { row_operator_->ProcessTick(time_ms); }
+
   int64_t GetOutputWatermark(int64_t /*input_watermark*/) const override { return tree_.GetOutputWatermark(); }
 
   MarkerBound FindMarkerBound() override {
@@ -235,7 +238,7 @@ class ReferenceStage final : public SerialStage, private RowCollector {
   static constexpr size_t kResidentShareDivisor = 4;
 
   std::unique_ptr<RowOperator> CreateOperator(const LogicalNodePtr& node) {
-    if (!IsStateful(*node) || IsSerialJoin(*node)) {
+    if (!IsStateful(*node) || IsSerialJoin(*node) || GetStateTtl(*node) != 0) {
       std::unique_ptr<RowOperator> row_operator = CreateRowOperator(node);
       row_operator_ = row_operator.get();
       return row_operator;

@@ -46,6 +46,8 @@ class SerialStage {
 
   virtual StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& report_late_row) = 0;
 
+  virtual void ProcessTick(int64_t /*time_ms*/) {}  // As in RowOperator.
+
   // `input_watermark` is the minimum over the inputs.
   virtual int64_t GetOutputWatermark(int64_t input_watermark) const { return input_watermark; }
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "connectors/connector.h"
 #include "physical/node_properties.h"
 #include "physical/serial_stage.h"
 #include "plan/check_nodes.h"
+#include "plan/state_ttl.h"
 
 namespace lockstep {
 namespace {
@@ -51,6 +53,14 @@ class SerialSubtree final : public SerialComputation {
                               OperatorOutput& output) override {
     scans_.at(scan_index).trace.RaiseWatermark(step_count_++, watermark);
     return FinishStep(output);
+  }
+
+  void ProcessTick(int table_index, int64_t time_ms, OperatorOutput& output) override {
+    RunSteps(output);
+    for (const Node& node : nodes_) {
+      if (GetStateTtl(*node.logical) != 0 && ListScannedTables(*node.logical).contains(table_index))
+        node.stage->ProcessTick(time_ms);
+    }
   }
 
   void FinishSteps(OperatorOutput& output) override { RunSteps(output); }

@@ -99,8 +99,9 @@ class OperationHasher {
   }
 
   void operator()(const DeduplicateNode& node) {
-    const auto& [key_columns, time_column] = node;
+    const auto& [key_columns, time_column, state_ttl_ms] = node;
     builder_.Add("deduplicate", key_columns, time_column);
+    if (const int64_t ttl_ms = state_ttl_ms.value_or(0); ttl_ms != 0) builder_.Add("state ttl", ttl_ms);
   }
 
   void operator()(const WindowJoinNode& node) {

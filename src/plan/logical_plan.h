@@ -115,6 +115,8 @@ struct WindowDeduplicateNode {
 struct DeduplicateNode {
   std::vector<int> key_columns;
   int time_column = -1;
+  // A key is forgotten so long after it has emitted (docs/equality.md, "State TTL"). Empty or 0 for never.
+  std::optional<int64_t> state_ttl_ms;
 };
 
 // The value of `column` in the row that is `offset` rows before the frame's last, or NULL if there is none.

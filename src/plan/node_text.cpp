@@ -102,8 +102,10 @@ class NodePrinter {
   }
 
   std::string operator()(const DeduplicateNode& deduplicate) const {
-    return fmt::format("Deduplicate by {} keep first on {}", FormatColumns(deduplicate.key_columns),
-                       FormatColumn(deduplicate.time_column));
+    const int64_t ttl_ms = deduplicate.state_ttl_ms.value_or(0);
+    return fmt::format("Deduplicate by {} keep first on {}{}", FormatColumns(deduplicate.key_columns),
+                       FormatColumn(deduplicate.time_column),
+                       ttl_ms != 0 ? fmt::format(" with a TTL of {} ms", ttl_ms) : "");
   }
 
   std::string operator()(const WindowJoinNode& join) const {

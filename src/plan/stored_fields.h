@@ -113,8 +113,8 @@ void VisitStoredFields(WindowDeduplicateNode& node, const auto& visit) {
 }
 
 void VisitStoredFields(DeduplicateNode& node, const auto& visit) {
-  auto& [key_columns, time_column] = node;
-  visit(key_columns, time_column);
+  auto& [key_columns, time_column, state_ttl_ms] = node;
+  visit(key_columns, time_column, state_ttl_ms);
 }
 
 void VisitStoredFields(LagCall& call, const auto& visit) {

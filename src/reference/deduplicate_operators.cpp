@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "plan/state_ttl.h"
 #include "reference/operator_factories.h"
 #include "reference/per_window_operator.h"
 
@@ -42,21 +43,36 @@ class WindowDeduplicate final : public PerWindowOperator<Row> {
 class KeepFirstDeduplicate final : public StatefulOperator {
  public:
   explicit KeepFirstDeduplicate(const LogicalNodePtr& node)
-      : StatefulOperator(node), deduplicate_(std::get<DeduplicateNode>(node->operation)) {}
+      : StatefulOperator(node), deduplicate_(std::get<DeduplicateNode>(node->operation)), ttl_ms_(GetStateTtl(*node)) {}
+
+  void ProcessTick(int64_t time_ms) override {
+    tick_clock_ = std::max(GetClock(), time_ms);
+    RemoveExpiredKeys();
+  }
 
   int64_t GetNextFireTime() const override {
     return timers_.empty() ? kMaxWatermark : timers_.begin()->first.fire_time;
   }
 
-  // The value is the candidate row, or NULL once the key has emitted.
+  // The value is the candidate row, or NULL once the key has emitted. With a TTL, the latter is the clock of its
+  // emission. The clock of append order is the only element of a key with the value TRUE.
   void ExportState(const StateConsumer& consume) const override {
     for (const auto& [key, candidate] : candidates_) consume(key, {candidate});
-    for (const Row& key : emitted_keys_) consume(key, {});
+    if (ttl_ms_ == 0) {
+      for (const Row& key : emitted_keys_) consume(key, {});
+      return;
+    }
+    for (const auto& [clock, key] : keys_by_emission_clock_) consume(key, {clock});
+    if (tick_clock_) consume(Row{Value{*tick_clock_}}, {true});
   }
 
   void ImportState(const Row& key, const Value& value) override {
     if (value.IsNull()) {
       emitted_keys_.insert(key);
+    } else if (const auto* clock = std::get_if<int64_t>(&value.data)) {
+      AddEmittedKey(key, *clock);
+    } else if (std::holds_alternative<bool>(value.data)) {
+      tick_clock_ = key.at(0).Get<int64_t>();
     } else {
       SetCandidate(key, value.Get<Row>());
     }
@@ -64,6 +80,21 @@ class KeepFirstDeduplicate final : public StatefulOperator {
 
  private:
   int64_t GetTime(const Row& row) const { return GetMillisOrZero(row[deduplicate_.time_column]); }
+
+  int64_t GetClock() const { return tick_clock_.value_or(watermark()); }
+
+  void AddEmittedKey(const Row& key, int64_t clock) {
+    emitted_keys_.insert(key);
+    if (ttl_ms_ != 0) keys_by_emission_clock_.emplace(clock, key);
+  }
+
+  void RemoveExpiredKeys() {
+    for (auto entry = keys_by_emission_clock_.begin();
+         entry != keys_by_emission_clock_.end() && Int128{entry->first} + ttl_ms_ <= GetClock();
+         entry = keys_by_emission_clock_.erase(entry)) {
+      emitted_keys_.erase(entry->second);
+    }
+  }
 
   // A row whose time equals the watermark waits for the next watermark.
   Window GetTimer(const Row& row) const {
@@ -89,16 +120,20 @@ class KeepFirstDeduplicate final : public StatefulOperator {
   }
 
   void FireTimers(RowCollector& collector) override {
+    RemoveExpiredKeys();
     while (!timers_.empty() && timers_.begin()->first.HasFired(watermark())) {
       const auto timer = timers_.extract(timers_.begin());
       for (const Row& key : timer.mapped()) {
-        emitted_keys_.insert(key);
+        AddEmittedKey(key, GetClock());
         EmitResults(timer.key(), key, {std::move(candidates_.extract(key).mapped())}, collector);
       }
     }
   }
 
   const DeduplicateNode& deduplicate_;
+  int64_t ttl_ms_;
+  std::optional<int64_t> tick_clock_;
+  std::multimap<int64_t, Row> keys_by_emission_clock_;
   std::map<Row, Row, KeyLess> candidates_;
   std::set<Row, KeyLess> emitted_keys_;
   std::map<Window, std::set<Row, KeyLess>> timers_;

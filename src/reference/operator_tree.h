@@ -33,6 +33,7 @@ class OperatorTree {
   void ProcessRow(int leaf_index, Row row, RowCollector& output);
 
   // Does nothing unless `watermark` exceeds the leaf's previous one.
+  void ProcessTick(int leaf_index, int64_t time_ms);
   void ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output);
 
   // Whether the nearest stateful operator above the leaf skips idle inputs.

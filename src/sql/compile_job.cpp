@@ -1,6 +1,7 @@
 #include "sql/compile_job.h"
 
 #include "plan/fingerprint.h"
+#include "plan/state_ttl.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
@@ -43,6 +44,8 @@ class JobCompiler {
         FingerprintBuilder(source_digest)
             .Add(DropsNullViolations(settings_), window_end_bounds_.after, window_end_bounds_.until)
             .Finish();
+    if (Query& query = queries_.back(); ContainsStateTtl(*query.root))
+      query.source_digest = FingerprintBuilder(query.source_digest).Add(ReadStateTtl(settings_)).Finish();
   }
 
   void CompileStatement(CreateTableStatement statement) {

@@ -217,17 +217,30 @@ void ValidateLegacyHops(const OptionMap& settings, const LogicalNode& root) {
       aggregate->window.spec.time_zone.name(), kSkippedHourKey);
 }
 
+int64_t ReadStateTtl(const OptionMap& settings) {
+  const std::string text = GetSetting(settings, kStateRetentionKey);
+  if (text.empty()) return 0;
+  if (const std::optional<int64_t> ttl_ms = ParseDurationMs(text)) return *ttl_ms;
+  throw PlanError(settings.at(kStateRetentionKey).location, "'{}' must be a duration such as '1 h', but is '{}'",
+                  kStateRetentionKey, text);
+}
+
+LogicalNodePtr ApplyStateTtl(const LogicalNodePtr& root, int64_t ttl_ms) {
+  if (ttl_ms == 0) return root;
+  auto node = std::make_shared<LogicalNode>(*root);
+  for (LogicalNodePtr& input : node->inputs) input = ApplyStateTtl(input, ttl_ms);
+  auto* deduplicate = std::get_if<DeduplicateNode>(&node->operation);
+  if (deduplicate != nullptr && !deduplicate->state_ttl_ms) deduplicate->state_ttl_ms = ttl_ms;
+  return node;
+}
+
 void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root) {
-  if (ParseDurationMs(GetSetting(settings, kStateRetentionKey)).value_or(0) == 0) return;
-  if (std::holds_alternative<DeduplicateNode>(root.operation)) {
-    throw PlanError(root.location,
-                    "with '{}' this deduplication would forget keys by processing time; remove the setting or "
-                    "deduplicate per window",
-                    kStateRetentionKey);
-  }
+  if (ReadStateTtl(settings) == 0) return;
   const auto* over = std::get_if<OverAggregateNode>(&root.operation);
   if (over != nullptr ? !over->frame.IsBoundedRange() : std::holds_alternative<TemporalJoinNode>(root.operation)) {
-    throw PlanError(root.location, "with '{}' this {} would forget keys by processing time; remove the setting",
+    throw PlanError(root.location,
+                    "with '{}' this {} would forget keys by processing time; remove the setting, and give a "
+                    "deduplication its TTL with a STATE_TTL hint",
                     kStateRetentionKey, over != nullptr ? "OVER aggregate" : "temporal join");
   }
   for (const LogicalNodePtr& input : root.inputs) ValidateStateRetention(settings, *input);

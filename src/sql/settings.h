@@ -22,7 +22,13 @@ bool DropsNullViolations(const OptionMap& settings);
 // it.
 void ValidateLegacyHops(const OptionMap& settings, const LogicalNode& root);
 
-// Refuses a state retention time for an operator whose results it would change.
+// Returns the milliseconds of 'table.exec.state.ttl', or 0.
+int64_t ReadStateTtl(const OptionMap& settings);
+
+// Gives `ttl_ms` to each deduplication without a hint.
+LogicalNodePtr ApplyStateTtl(const LogicalNodePtr& root, int64_t ttl_ms);
+
+// Refuses that setting for the operators whose state Flink expires by processing-time timers.
 void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root);
 
 // Returns a refusal for each of `settings` with which Flink can compute other rows for the query with `root`.

@@ -202,9 +202,13 @@ TEST(Refusals, Statements) {
           {"SET ^'table.exec.emit.early-fire.enabled' = 'true'", "changes results"},
           {"INSERT INTO results SELECT qty, tag FROM bids; SET ^'table.local-time-zone' = 'Asia/Tokyo'",
            "before the first INSERT"},
-          {"SET 'table.exec.state.ttl' = '1 h'; INSERT INTO results SELECT qty, tag FROM bids QUALIFY ^ROW_NUMBER() "
+          {"SET ^'table.exec.state.ttl' = 'long'; INSERT INTO results SELECT qty, tag FROM bids", "must be a duration"},
+          {"INSERT INTO results SELECT /*+ STATE_TTL(^'other' = '1 h') */ qty, tag FROM bids QUALIFY ROW_NUMBER() "
            "OVER (ORDER BY ts) = 1",
-           "forget keys"},
+           "no table or alias"},
+          {"INSERT INTO results SELECT /*+ STATE_TTL(^'bids' = 'long') */ qty, tag FROM bids QUALIFY ROW_NUMBER() "
+           "OVER (ORDER BY ts) = 1",
+           "no duration"},
           {"SET 'table.exec.state.ttl' = '1 h'; INSERT INTO results SELECT ^SUM(qty) OVER (ORDER BY ts), tag FROM bids",
            "forget keys"},
       });

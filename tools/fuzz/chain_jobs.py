@@ -82,7 +82,10 @@ class ChainBuilder(ViewList):
         return self.add_view(self.random.choice(selects))
 
     def add_deduplication(self, source: str) -> str:
-        ranked = f"SELECT *, ROW_NUMBER() OVER (PARTITION BY k, MOD(n, 20) ORDER BY ts) AS r FROM {source}"
+        ttl_ms = self.random.choice((0, 0, 1, 1000, 3000, 10_000))
+        self.operators.update(["state TTL"] if ttl_ms else [])
+        hint = f"/*+ STATE_TTL('{source}' = '{ttl_ms} ms') */"
+        ranked = f"SELECT {hint} *, ROW_NUMBER() OVER (PARTITION BY k, MOD(n, 9) ORDER BY ts) AS r FROM {source}"
         return self.add_view(f"SELECT k, n, ts FROM ({ranked}) WHERE r = 1")
 
     def add_interval_join(self, source: str) -> str:

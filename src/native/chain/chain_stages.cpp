@@ -44,7 +44,7 @@ void AddBufferedRows(const TimelineView& timeline, int64_t output_watermark, Mar
   bound.AddBuffer(timeline.GetWatermark(timeline.last_number()), output_watermark);
 }
 
-class TimerStage final : public Operator {
+class TimerStage : public Operator {
  public:
   TimerStage(TimelineView& timeline, std::unique_ptr<Operator> inner, bool buffers_trailing_rows)
       : timeline_(timeline), inner_(std::move(inner)), buffers_trailing_rows_(buffers_trailing_rows) {}
@@ -80,12 +80,67 @@ class TimerStage final : public Operator {
   void Restore(const StateBlock& block) override { inner_->Restore(block); }
   OperatorMetrics GetMetrics() const override { return inner_->GetMetrics(); }
 
- private:
+ protected:
   int64_t GetInputWatermark() const { return timeline_.GetWatermark(timeline_.applied_number()); }
 
   TimelineView& timeline_;
   std::unique_ptr<Operator> inner_;
   bool buffers_trailing_rows_;
+};
+
+// An entry counts as applied only once its timers have fired, because they need its clock.
+class ExpiringStage final : public TimerStage {
+ public:
+  ExpiringStage(TimelineView& timeline, std::unique_ptr<Operator> inner, bool buffers_trailing_rows, int64_t ttl_ms)
+      : TimerStage(timeline, std::move(inner), buffers_trailing_rows), ttl_ms_(ttl_ms) {}
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    const std::vector<int64_t> entry_numbers = ListPreviousEntries(inputs.front());
+    std::vector<int64_t> clocks(entry_numbers.size());
+    std::ranges::transform(entry_numbers, clocks.begin(), [&](int64_t number) { return timeline_.GetClock(number); });
+    Batch rows = DecodeRanks(timeline_, inputs.front());
+    rows.columns.push_back(MakeBigIntColumn(clocks));
+    const auto is_within_ttl = [&](int64_t clock) {
+      return clock < Int128{timeline_.GetClock(timeline_.applied_number())} + ttl_ms_;
+    };
+    for (BatchSlice slice{&rows}; slice.begin < rows.row_count; slice.begin = slice.end) {
+      while (!is_within_ttl(clocks[slice.begin])) Advance(entry_numbers[slice.begin], kForcedRowBudget, output);
+      slice.end = std::ranges::partition_point(clocks, is_within_ttl) - clocks.begin();
+      const Batch part = slice.end - slice.begin == rows.row_count ? rows : ConcatenateSlices({&slice, 1});
+      inner_->Process({&part, 1}, output);
+    }
+  }
+
+  void Advance(int64_t entry_number, size_t row_budget, OperatorOutput& output) override {
+    const int64_t watermark = timeline_.GetWatermark(entry_number);
+    inner_->Advance(watermark, row_budget, output);
+    if (!inner_->HasDueWork(watermark)) return timeline_.MarkApplied(entry_number);
+    const int64_t fire_time = inner_->GetOutputWatermark(watermark) + 1;
+    if (fire_time > GetInputWatermark()) timeline_.MarkApplied(timeline_.FindOwnFiringEntry(fire_time).value() - 1);
+  }
+
+ private:
+  static constexpr size_t kForcedRowBudget = 8192;
+
+  // Returns the last entry before each row.
+  std::vector<int64_t> ListPreviousEntries(const Batch& rows) const {
+    std::vector<int64_t> numbers(rows.row_count);
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      if (rows.order.sort_keys) {
+        numbers[row] = GetPreviousEntry(timeline_, GetRank(rows, row));
+      } else if (const Cause cause = GetRecordCause(rows.order, row);
+                 row > 0 && cause <= timeline_.GetCause(numbers[row - 1] + 1)) {
+        numbers[row] = numbers[row - 1];
+      } else {
+        const std::optional<int64_t> next_number = timeline_.FindEntryAfterRecord(cause);
+        LOCKSTEP_CHECK(next_number, "a record of rank {} precedes its timeline entry", cause.order_key.rank);
+        numbers[row] = *next_number - 1;
+      }
+    }
+    return numbers;
+  }
+
+  int64_t ttl_ms_;
 };
 
 class JoinStage final : public Operator, private OperatorOutput {
@@ -213,7 +268,9 @@ class JoinStage final : public Operator, private OperatorOutput {
 }  // namespace
 
 std::unique_ptr<Operator> CreateTimerStage(TimelineView& timeline, std::unique_ptr<Operator> inner,
-                                           bool buffers_trailing_rows) {
+                                           bool buffers_trailing_rows, int64_t state_ttl_ms) {
+  if (state_ttl_ms != 0)
+    return std::make_unique<ExpiringStage>(timeline, std::move(inner), buffers_trailing_rows, state_ttl_ms);
   return std::make_unique<TimerStage>(timeline, std::move(inner), buffers_trailing_rows);
 }
 

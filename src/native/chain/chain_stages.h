@@ -9,8 +9,11 @@
 namespace lockstep {
 
 // `inner` receives each row with its exact watermark, as from a table. Its results are not changed.
+//
+// With a `state_ttl_ms`, the rows also have their clock in a further column. Before such a row, `inner` has fired every
+// timer whose TimelineView::GetFiringClock is at least `state_ttl_ms` below that clock.
 std::unique_ptr<Operator> CreateTimerStage(TimelineView& timeline, std::unique_ptr<Operator> inner,
-                                           bool buffers_trailing_rows);
+                                           bool buffers_trailing_rows, int64_t state_ttl_ms);
 
 struct JoinStageOptions {
   bool buffers_trailing_rows = false;

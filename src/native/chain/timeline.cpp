@@ -57,6 +57,7 @@ class TimelineOperator final : public Operator {
     ByteWriter bytes(header);
     bytes.Write(has_started_);
     bytes.Write(next_entry_number_);
+    bytes.Write(tick_clock_);
     bytes.Write(cause_.kind);
     bytes.Write(cause_.order_key);
     for (const auto& [table_index, partitions] : tables_) {
@@ -72,6 +73,7 @@ class TimelineOperator final : public Operator {
     ByteReader reader(block.header);
     has_started_ = reader.Read<uint8_t>() != 0;
     next_entry_number_ = reader.Read<int64_t>();
+    tick_clock_ = reader.Read<int64_t>();
     cause_ = {reader.Read<Cause::Kind>(), reader.Read<OrderKey>()};
     for (auto& [table_index, partitions] : tables_) {
       for (size_t index = 0, count = reader.ReadVarint(); index < count; ++index)
@@ -100,6 +102,9 @@ class TimelineOperator final : public Operator {
       TableWatermark& partitions = tables_.at(table_index);
       partitions.SetWatermark(GetPartitionIndex(get_field(0)), get_field(1));
       RaiseScans(table_index, partitions.GetMinimum());
+    } else if (get_field(2) == kTickIndex) {
+      const int64_t clock = std::max(GetClock(), get_field(3));
+      if (std::exchange(tick_clock_, clock) != clock) AddEntry();
     } else if (get_field(2) < 0) {
       RaiseScans(table_index, get_field(1));
     } else if (tree_.RaiseFloor(get_field(2), get_field(3))) {
@@ -113,10 +118,14 @@ class TimelineOperator final : public Operator {
     }
   }
 
+  int64_t GetClock() const {
+    return tick_clock_ != kMinWatermark ? tick_clock_ : tree_.GetWatermark(tree_.root_index());
+  }
+
   void AddEntry() {
     const auto& [rank, partition_id, position] = cause_.order_key;
     auto column = entry_columns_.begin();
-    for (const int64_t field : {next_entry_number_++, int64_t{cause_.kind}, rank, partition_id, position})
+    for (const int64_t field : {next_entry_number_++, int64_t{cause_.kind}, rank, partition_id, position, GetClock()})
       column++->push_back(field);
     for (size_t index = 0; index < tree_.nodes().size(); ++index) column++->push_back(tree_.GetWatermark(index));
   }
@@ -133,7 +142,8 @@ class TimelineOperator final : public Operator {
   std::map<int, TableWatermark> tables_;  // By table index. Only for watermark order.
   bool has_started_ = false;
   int64_t next_entry_number_ = 0;
-  Cause cause_;  // The greatest so far.
+  int64_t tick_clock_ = kMinWatermark;  // Until the first tick.
+  Cause cause_;                         // The greatest so far.
   std::vector<std::vector<int64_t>> entry_columns_;
 };
 

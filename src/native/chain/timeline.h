@@ -15,8 +15,9 @@ namespace lockstep {
 // The BIGINT columns of a timeline entry. One column for each WatermarkNode follows, with its input watermark.
 enum TimelineColumn : int {
   kEntryNumberColumn,
-  kCauseColumn,  // The four fields of a Cause. The records up to it precede the entry.
-  kFirstWatermarkColumn = kCauseColumn + 4,
+  kCauseColumn,                     // The four fields of a Cause. The records up to it precede the entry.
+  kClockColumn = kCauseColumn + 4,  // For the root's state TTL.
+  kFirstWatermarkColumn,
 };
 
 // Keeps the greatest order key of each batch of a table's rows, as the fields of a Cause.

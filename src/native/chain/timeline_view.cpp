@@ -10,7 +10,7 @@ TimelineView::TimelineView(size_t node_index, std::vector<ChainProducer> produce
     : node_index_(node_index),
       producers_(std::move(producers)),
       causes_(1),
-      watermarks_(producers_.size() + 1, {kMinWatermark}),
+      watermarks_(producers_.size() + 2, {kMinWatermark}),
       reported_watermarks_(producers_.size(), kMinWatermark) {
   LOCKSTEP_CHECK(producers_.size() < kOwnTimerProducerIndex, "an operator has {} producers", producers_.size());
 }
@@ -23,7 +23,8 @@ void TimelineView::AddReports(const Batch& entries, const Batch& progress) {
     causes_.push_back(ReadCause(std::span(entries.columns).subspan(kCauseColumn), row));
     for (size_t index = 0; index < watermarks_.size(); ++index) {
       const size_t node_index = index < producers_.size() ? producers_[index].node_index : node_index_;
-      watermarks_[index].push_back(entries.columns[kFirstWatermarkColumn + node_index]->data<int64_t>()[row]);
+      const size_t column = index == producers_.size() ? size_t{kClockColumn} : kFirstWatermarkColumn + node_index;
+      watermarks_[index].push_back(entries.columns[column]->data<int64_t>()[row]);
     }
   }
   for (size_t row = 0; row < progress.row_count; ++row) {

@@ -48,6 +48,14 @@ class TimelineView {
   // The operator's input watermark after the entry.
   int64_t GetWatermark(int64_t entry_number) const { return watermarks_.back()[entry_number - applied_number_]; }
 
+  // The clock of a state TTL after the entry, and after the one that fires the operator's timers of `fire_time`.
+  int64_t GetClock(int64_t entry_number) const { return watermarks_.end()[-2][entry_number - applied_number_]; }
+  int64_t GetFiringClock(int64_t fire_time) const { return GetClock(FindOwnFiringEntry(fire_time).value()); }
+  std::optional<int64_t> FindOwnFiringEntry(int64_t fire_time) const {
+    return FindFiringEntry(watermarks_.size() - 1, fire_time);
+  }
+  const Cause& GetCause(int64_t entry_number) const { return causes_[entry_number - applied_number_]; }
+
   void MarkApplied(int64_t entry_number);
 
   // All shards without due work have the same view, so each call of Decode replaces it.
@@ -64,7 +72,7 @@ class TimelineView {
   int64_t applied_number_ = -1;
   int64_t complete_number_ = -1;
   std::deque<Cause> causes_;
-  std::vector<std::deque<int64_t>> watermarks_;  // Of each producer, and then of the operator.
+  std::vector<std::deque<int64_t>> watermarks_;  // Each producer's, the clock, and the operator's.
   std::vector<int64_t> reported_watermarks_;     // By producer index.
 };
 

@@ -1,6 +1,9 @@
 #include "native/ranking/keep_first_operator.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <map>
 
 #include "native/row_store.h"
 #include "native/sort_key.h"
@@ -15,6 +18,7 @@ namespace {
 
 constexpr char kKeyRunsTag = 'K';
 constexpr char kCandidateQueueTag = 'Q';
+constexpr char kClocksTag = 'C';                  // `row_clock_` and `queue_clocks_`.
 constexpr std::string_view kKeysHeader = "keys";  // All keys of the table, including those of its candidates.
 constexpr std::string_view kCandidatesHeader = "candidates";  // The key, the input columns and the fire time.
 constexpr size_t kKeyBlockSize = 16384;
@@ -25,18 +29,24 @@ constexpr size_t kMaxEmittedRowCount = 4096;
 constexpr uint32_t kUnflushedKey = kNoRow;
 constexpr uint32_t kFlushedKey = kNoRow - 1;
 
-// Keeps every key forever, and a row only until it is emitted. A row that is not late cannot precede a candidate that
-// is due, so it does not matter how far emission lags.
+// Keeps every key until its TTL, if any, has passed, and a row only until it is emitted. A row that is not late cannot
+// precede a candidate that is due, so it does not matter how far emission lags.
 //
 // A flush moves the keys that have emitted to runs, in which each key is looked up when it enters the table. Under
 // memory pressure the candidates move to a queue, and their keys leave the table. Each returns before any timer of its
 // fire time, and then competes with its key's later rows. A key's last entry in the runs has a value only if it revokes
 // an earlier one (RestoreCandidates).
+//
+// With a TTL, a key has the expiry time of its last emission, also while it has a new candidate. A row counts if its
+// clock has reached that time. The clock of a queued candidate is that of the last row before it was queued.
 class KeepFirstOperator final : public Operator {
  public:
-  KeepFirstOperator(const LogicalNode& node, bool emits_sort_keys, const std::shared_ptr<PageAllocator>& pages)
+  KeepFirstOperator(const LogicalNode& node, bool emits_sort_keys, const std::shared_ptr<PageAllocator>& pages,
+                    const TimelineView* timeline)
       : deduplicate_(std::get<DeduplicateNode>(node.operation)),
         emits_sort_keys_(emits_sort_keys),
+        ttl_ms_(deduplicate_.state_ttl_ms.value_or(0)),
+        timeline_(timeline),
         types_(GetColumnTypes(node.schema)),
         pages_(pages),
         store_(types_),
@@ -58,6 +68,7 @@ class KeepFirstOperator final : public Operator {
     }
     if (!late_rows.empty()) output.ReportLateRows(0, input, late_rows, Lateness::kDropped);
 
+    if (HasTtl()) row_clock_ = input.columns.back()->data<int64_t>()[input.row_count - 1];
     OfferRows(input, rows, /*wins_ties=*/false, [&](uint32_t row) { return times[row].millis == get_watermark(row); });
     FlushTableIfNeeded();
   }
@@ -83,6 +94,7 @@ class KeepFirstOperator final : public Operator {
     }
     EmitRows(rows, fire_times, output);
     if (store_.size() >= 2 * current_count_ + kMinCompactedRowCount) RemoveObsoleteRows();
+    if (HasTtl()) AdvanceExpiry();
     FlushTableIfNeeded();
   }
 
@@ -97,6 +109,7 @@ class KeepFirstOperator final : public Operator {
 
   void Snapshot(StateWriter& writer) override {
     BlockIdSequence block_ids;
+    if (HasTtl()) writer.Add(block_ids.GenerateId(), {EncodeClocks()});
     key_runs_.Snapshot(CreateSegmentSink({kKeyRunsTag}, block_ids, writer));
     candidate_queue_.Snapshot(CreateSegmentSink({kCandidateQueueTag}, block_ids, writer));
 
@@ -105,12 +118,18 @@ class KeepFirstOperator final : public Operator {
     for (size_t begin = 0; begin < keys_.size(); begin += kKeyBlockSize) {
       const size_t end = std::min(begin + kKeyBlockSize, keys_.size());
       const uint64_t block_id = kFirstKeyBlockId + begin / kKeyBlockSize;
-      if (end <= written_key_count_ && writer.Reuse(block_id)) continue;
+      if (end <= written_key_count_ && !changed_key_blocks_.contains(begin / kKeyBlockSize) && writer.Reuse(block_id))
+        continue;
+      const ColumnPtr expiry_times =
+          HasTtl() ? MakeBigIntColumn(std::span(expiry_times_).subspan(begin, end - begin)) : nullptr;
       writer.AddDeferred(block_id, [=] {
-        return StateBlock{std::string(kKeysHeader), {end - begin, keys->ExportKeyRange(begin, end)}};
+        StateBlock block{std::string(kKeysHeader), {end - begin, keys->ExportKeyRange(begin, end)}};
+        if (expiry_times) block.rows.columns.push_back(expiry_times);
+        return block;
       });
     }
     written_key_count_ = keys_.size();
+    changed_key_blocks_.clear();
 
     WriteDeferredBlocks(std::string(kCandidatesHeader), PinCandidates(), ListCurrentRows(), block_ids, writer);
   }
@@ -120,12 +139,14 @@ class KeepFirstOperator final : public Operator {
     const char tag = header.Read<char>();
     if (tag == kKeyRunsTag) return key_runs_.Restore(header, block);
     if (tag == kCandidateQueueTag) return candidate_queue_.Restore(header, block);
+    if (tag == kClocksTag) return DecodeClocks(header);
     const Batch& rows = block.rows;
     if (rows.row_count == 0) return;
     std::vector<uint32_t> slots(rows.row_count);
     keys_.FindOrInsert(
         {{rows.columns.begin(), rows.columns.begin() + std::ssize(deduplicate_.key_columns)}, rows.row_count},
         slots.data());
+    if (HasTtl()) RestoreExpiryTimes(block, slots);
     candidate_rows_.resize(keys_.size(), kUnflushedKey);
     if (block.header == kCandidatesHeader) RestoreCandidates(rows, slots);
     has_flushed_restored_keys_ |= FlushTableIfNeeded();
@@ -149,56 +170,104 @@ class KeepFirstOperator final : public Operator {
 
   bool IsCurrent(uint32_t row) const { return row != kNoRow && candidates_[row].is_current; }
 
-  size_t GetTableBytes() const {
-    return keys_.GetByteSize() + store_.GetByteSize() + timers_.GetByteSize() +
-           candidate_rows_.capacity() * sizeof(uint32_t) + candidates_.capacity() * sizeof(Candidate);
+  bool HasTtl() const { return ttl_ms_ != 0; }
+
+  void AdvanceExpiry() {
+    std::erase_if(queue_clocks_, [&](const auto& entry) { return entry.second < candidate_queue_.GetNextTime(); });
+    min_clock_ = timeline_->GetClock(timeline_->applied_number());
+    if (!queue_clocks_.empty()) min_clock_ = std::min(min_clock_, queue_clocks_.begin()->first);
+    key_runs_.AdvanceExpiry(min_clock_);
   }
 
-  // Makes each of `rows` its key's candidate, unless the key has emitted or has an earlier one.
+  void AddQueueClock(int64_t clock, int64_t fire_time) {
+    int64_t& last_fire_time = queue_clocks_.try_emplace(clock, fire_time).first->second;
+    last_fire_time = std::max(last_fire_time, fire_time);
+  }
+
+  std::string EncodeClocks() const {
+    std::string header(1, kClocksTag);
+    ByteWriter(header).Write(row_clock_);
+    for (const auto& [clock, fire_time] : queue_clocks_) ByteWriter(header).Write(std::array{clock, fire_time});
+    return header;
+  }
+
+  void DecodeClocks(ByteReader& header) {
+    row_clock_ = std::max(row_clock_, header.Read<int64_t>());
+    while (!header.remaining().empty()) {
+      const auto [clock, fire_time] = header.Read<std::array<int64_t, 2>>();
+      AddQueueClock(clock, fire_time);
+    }
+  }
+
+  // A candidate's key is new only if a flush has followed its block of keys.
+  void RestoreExpiryTimes(const StateBlock& block, std::span<const uint32_t> slots) {
+    if (block.header == kCandidatesHeader) {
+      std::ranges::copy(FindExpiryTimes(expiry_times_.size()), std::back_inserter(expiry_times_));
+      return;
+    }
+    expiry_times_.resize(keys_.size());
+    for (size_t row = 0; row < slots.size(); ++row)
+      expiry_times_[slots[row]] = block.rows.columns.back()->data<int64_t>()[row];
+  }
+
+  size_t GetTableBytes() const {
+    return expiry_times_.capacity() * sizeof(int64_t) + keys_.GetByteSize() + store_.GetByteSize() +
+           timers_.GetByteSize() + candidate_rows_.capacity() * sizeof(uint32_t) +
+           candidates_.capacity() * sizeof(Candidate);
+  }
+
+  // Makes each of `rows` its key's candidate, unless the key has emitted or has an earlier one. With a TTL, the last
+  // column has the rows' clocks.
   template <typename IsAtWatermark>
   void OfferRows(const Batch& input, std::span<const uint32_t> rows, bool wins_ties,
                  const IsAtWatermark& is_at_watermark) {
     std::vector<uint32_t> slots(rows.size());
     keys_.FindOrInsert({SelectElements(input.columns, deduplicate_.key_columns), input.row_count}, rows, slots.data());
     const size_t first_new_slot = candidate_rows_.size();
-    const std::vector<uint8_t> has_emitted = FindEmittedKeys(first_new_slot);
+    const std::vector<int64_t> new_expiry_times = FindExpiryTimes(first_new_slot);
+    const int64_t* clocks = HasTtl() ? input.columns.back()->data<int64_t>() : nullptr;
+    if (HasTtl()) expiry_times_.insert(expiry_times_.end(), new_expiry_times.begin(), new_expiry_times.end());
     const auto* times = input.columns[deduplicate_.time_column]->data<Timestamp>();
     std::vector<uint32_t> accepted_rows;
     for (size_t index = 0; index < rows.size(); ++index) {
       const uint32_t slot = slots[index];
       const bool is_new = slot == candidate_rows_.size();
-      if (!is_new && candidate_rows_[slot] >= kFlushedKey) continue;
+      if (is_new) {
+        candidate_rows_.push_back(kFlushedKey);
+        ++flushed_key_count_;
+      }
+      const bool has_candidate = candidate_rows_[slot] < kFlushedKey;
+      const bool has_emitted = is_new ? new_expiry_times[slot - first_new_slot] != kMinWatermark : !has_candidate;
+      if (clocks != nullptr ? clocks[rows[index]] < expiry_times_[slot] : has_emitted) continue;
       const Candidate candidate{times[rows[index]].millis, slot, is_at_watermark(rows[index])};
-      if (!is_new) {
+      if (has_candidate) {
         const Candidate& current = candidates_[candidate_rows_[slot]];
         // Of two rows with one time, one that is at its watermark cannot precede one that is not.
         const bool wins_tie = wins_ties && candidate.GetFireTime() <= current.GetFireTime();
         if (candidate.time > current.time || (candidate.time == current.time && !wins_tie)) continue;
-      } else if (has_emitted[slot - first_new_slot] != 0) {
-        candidate_rows_.push_back(kFlushedKey);
-        ++flushed_key_count_;
-        continue;
-      } else {
-        candidate_rows_.push_back(kNoRow);
+      } else if (std::exchange(candidate_rows_[slot], kNoRow) == kFlushedKey) {
+        --flushed_key_count_;
       }
       AddCandidate(candidate);
       accepted_rows.push_back(rows[index]);
     }
-    store_.Append(input.columns, accepted_rows);
+    store_.Append(std::span(input.columns).first(types_.size()), accepted_rows);
   }
 
-  // Returns for each slot from `first_slot` on whether the runs have its key.
-  std::vector<uint8_t> FindEmittedKeys(size_t first_slot) {
-    std::vector<uint8_t> has_emitted(keys_.size() - first_slot);
-    if (key_runs_.IsEmpty() || has_emitted.empty()) return has_emitted;
+  // Returns for each slot from `first_slot` on the expiry time of its key in the runs, or kMinWatermark.
+  std::vector<int64_t> FindExpiryTimes(size_t first_slot) {
+    std::vector<int64_t> times(keys_.size() - first_slot, kMinWatermark);
+    if (key_runs_.IsEmpty() || times.empty()) return times;
     EntryBuffer keys;
-    keys.AddRows({has_emitted.size(), keys_.ExportKeyRange(first_slot, keys_.size())}, deduplicate_.key_columns.size());
+    keys.AddRows({times.size(), keys_.ExportKeyRange(first_slot, keys_.size())}, deduplicate_.key_columns.size());
     std::vector<RunProbe> probes;
     probes.reserve(keys.size());
     keys.VisitEntries([&](const RunEntry& entry) { probes.push_back({entry.hash, entry.key}); });
-    key_runs_.ProbeKeys(probes, [&](size_t index, const RunEntry& entry) { has_emitted[index] = entry.value.empty(); });
+    key_runs_.ProbeKeys(probes, [&](size_t index, const RunEntry& entry) {
+      times[index] = entry.value.empty() ? entry.expiry_time : kMinWatermark;
+    });
     key_runs_.ContinueMerges(probes.size());
-    return has_emitted;
+    return times;
   }
 
   // Returns the work that it has done, which is at least 1.
@@ -207,8 +276,9 @@ class KeepFirstOperator final : public Operator {
     if (entries.empty()) return 1;
     std::vector<DataType> types = SelectElements(types_, deduplicate_.key_columns);
     types.insert(types.end(), types_.begin(), types_.end());
+    if (HasTtl()) types.push_back({TypeKind::kBigInt});
     Batch rows = entries.DecodeEntries(types, deduplicate_.key_columns.size());
-    rows.columns.erase(rows.columns.begin(), rows.columns.end() - std::ssize(types_));
+    rows.columns.erase(rows.columns.begin(), rows.columns.begin() + std::ssize(deduplicate_.key_columns));
     const auto* times = rows.columns[deduplicate_.time_column]->data<Timestamp>();
     OfferRows(rows, MakeRowRange(0, rows.row_count), /*wins_ties=*/true,
               [&](uint32_t row) { return entries.GetEntry(row).time != times[row].millis; });
@@ -244,7 +314,7 @@ class KeepFirstOperator final : public Operator {
   void RestoreCandidates(const Batch& rows, std::span<const uint32_t> slots) {
     const auto key_end = rows.columns.begin() + std::ssize(deduplicate_.key_columns);
     // A flush before this block has taken their keys for emitted ones.
-    if (has_flushed_restored_keys_) {
+    if (has_flushed_restored_keys_ && !HasTtl()) {
       Batch revocations{rows.row_count, {rows.columns.begin(), key_end}};
       revocations.columns.push_back(rows.columns.back());
       EntryBuffer entries;
@@ -277,24 +347,32 @@ class KeepFirstOperator final : public Operator {
   void FlushKeys() {
     EntryBuffer entries;
     KeyTable kept_keys;
+    std::vector<int64_t> kept_expiry_times;
     std::vector<uint32_t> kept_rows;
     for (size_t begin = 0; begin < keys_.size(); begin += kMaxEmittedRowCount) {
       std::vector<uint32_t> unflushed_slots;
+      std::vector<int64_t> unflushed_expiry_times;
       std::vector<uint32_t> kept_slots;
       for (size_t slot = begin; slot < std::min(begin + kMaxEmittedRowCount, keys_.size()); ++slot) {
         const uint32_t row = candidate_rows_[slot];
-        if (row == kUnflushedKey) unflushed_slots.push_back(slot);
+        if (HasTtl() ? row != kFlushedKey && expiry_times_[slot] > min_clock_ : row == kUnflushedKey) {
+          unflushed_slots.push_back(slot);
+          if (HasTtl()) unflushed_expiry_times.push_back(expiry_times_[slot]);
+        }
         if (row >= kFlushedKey) continue;
         kept_slots.push_back(slot);
+        if (HasTtl()) kept_expiry_times.push_back(expiry_times_[slot]);
         candidates_[row].slot = kept_rows.size();
         kept_rows.push_back(row);
       }
-      entries.AddRows({unflushed_slots.size(), keys_.ExportKeys(unflushed_slots)}, deduplicate_.key_columns.size());
+      entries.AddRows({unflushed_slots.size(), keys_.ExportKeys(unflushed_slots)}, deduplicate_.key_columns.size(), {},
+                      unflushed_expiry_times);
       if (!kept_slots.empty())
         kept_keys.FindOrInsert({keys_.ExportKeys(kept_slots), kept_slots.size()}, kept_slots.data());
     }
     LOCKSTEP_CHECK(kept_keys.size() == current_count_, "{} keys have {} candidates", kept_keys.size(), current_count_);
     keys_ = std::move(kept_keys);
+    expiry_times_ = std::move(kept_expiry_times);
     candidate_rows_ = std::move(kept_rows);
     flushed_key_count_ = written_key_count_ = 0;
     key_runs_.AddRun(entries);
@@ -309,10 +387,15 @@ class KeepFirstOperator final : public Operator {
       Batch block = read_candidates(std::span(rows).subspan(begin, std::min(kMaxEmittedRowCount, rows.size() - begin)));
       const ColumnPtr fire_times = block.columns.back();
       block.columns.pop_back();
+      if (HasTtl()) {
+        block.columns.push_back(MakeBigIntColumn(std::vector(block.row_count, row_clock_)));
+        AddQueueClock(row_clock_, std::ranges::max(std::span(fire_times->data<int64_t>(), block.row_count)));
+      }
       entries.AddRows(block, deduplicate_.key_columns.size(), {fire_times->data<int64_t>(), block.row_count});
     }
     read_candidates = nullptr;
     keys_ = {};
+    expiry_times_ = std::vector<int64_t>();
     candidate_rows_ = std::vector<uint32_t>();
     store_ = RowStore(types_);
     candidates_ = std::vector<Candidate>();
@@ -346,6 +429,17 @@ class KeepFirstOperator final : public Operator {
     store_.Compact(kept_rows);
   }
 
+  void SetExpiryTimes(std::span<const uint32_t> rows, std::span<const int64_t> fire_times) {
+    int64_t expiry_time = 0;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (index == 0 || fire_times[index] != fire_times[index - 1])
+        expiry_time = std::min(timeline_->GetFiringClock(fire_times[index]), kMaxWatermark - ttl_ms_) + ttl_ms_;
+      const uint32_t slot = candidates_[rows[index]].slot;
+      expiry_times_[slot] = expiry_time;
+      if (slot < written_key_count_) changed_key_blocks_.insert(slot / kKeyBlockSize);
+    }
+  }
+
   // Empties both vectors.
   void EmitRows(std::vector<uint32_t>& rows, std::vector<int64_t>& fire_times, OperatorOutput& output) {
     if (rows.empty()) return;
@@ -358,6 +452,7 @@ class KeepFirstOperator final : public Operator {
       times.push_back(candidates_[row].time);
     }
     current_count_ -= rows.size();
+    if (HasTtl()) SetExpiryTimes(rows, fire_times);
     if (emits_sort_keys_) {
       batch.order.sort_keys =
           EncodeSortKeys({fire_times, times, times, SelectElements(batch.columns, deduplicate_.key_columns)});
@@ -371,6 +466,8 @@ class KeepFirstOperator final : public Operator {
 
   DeduplicateNode deduplicate_;
   bool emits_sort_keys_;
+  int64_t ttl_ms_;
+  const TimelineView* timeline_;
   std::vector<DataType> types_;
   std::shared_ptr<PageAllocator> pages_;
   KeyTable keys_;
@@ -386,13 +483,21 @@ class KeepFirstOperator final : public Operator {
   RunQueue candidate_queue_;  // By fire time.
   int64_t returned_fire_time_ = kMinWatermark;
   bool has_flushed_restored_keys_ = false;
+
+  // Only with a TTL.
+  std::vector<int64_t> expiry_times_;               // By slot.
+  absl::flat_hash_set<size_t> changed_key_blocks_;  // Since the last snapshot.
+  int64_t row_clock_ = kMinWatermark;               // Of the last row.
+  int64_t min_clock_ = kMinWatermark;               // Of all later rows and queued candidates.
+  std::map<int64_t, int64_t> queue_clocks_;         // The last fire time of the queued candidates with each clock.
 };
 
 }  // namespace
 
 std::unique_ptr<Operator> CreateKeepFirstOperator(const LogicalNode& node, bool emits_sort_keys,
-                                                  const std::shared_ptr<PageAllocator>& pages) {
-  return std::make_unique<KeepFirstOperator>(node, emits_sort_keys, pages);
+                                                  const std::shared_ptr<PageAllocator>& pages,
+                                                  const TimelineView* timeline) {
+  return std::make_unique<KeepFirstOperator>(node, emits_sort_keys, pages, timeline);
 }
 
 }  // namespace lockstep

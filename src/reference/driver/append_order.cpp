@@ -108,6 +108,7 @@ class TableSequence {
   void TakeRow() {
     const int64_t step = queue_.begin()->first.first;
     step_ends_.try_emplace(step);
+    table_.EmitTick(step);
     Partition& partition = *queue_.begin()->second;
     EmitRow(partition);
     if (partition.scan.cursor->RecordHasRow()) return;

@@ -224,6 +224,10 @@ class TableFeed final : public TableScan::Consumer {
     }
   }
 
+  void ConsumeTick(int64_t time_ms) override {
+    for (const Scan& scan : scans_) scan.query->tree().ProcessTick(scan.leaf_index, time_ms);
+  }
+
   void ConsumeWatermark(int64_t watermark, TableActivity activity) override {
     for (const Scan& scan : scans_) scan.query->UpdateTable(table_index_, watermark, activity);
   }

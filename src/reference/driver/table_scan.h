@@ -21,6 +21,7 @@ class TableScan {
     virtual ~Consumer() = default;
     // `origin.watermark` is that of the row's partition, before the row.
     virtual void ConsumeRow(const Row& row, const OrderKey& origin, bool has_advanced_watermark) = 0;
+    virtual void ConsumeTick(int64_t /*time_ms*/) {}  // See RowOperator::ProcessTick.
     // `watermark` never decreases.
     virtual void ConsumeWatermark(int64_t watermark, TableActivity activity) = 0;
   };
@@ -53,6 +54,11 @@ class TableScan {
   // nothing for NULL.
   std::optional<int64_t> EmitNextRow(Partition& partition);
 
+  // In append order, precedes the rows of `step`.
+  void EmitTick(int64_t step) {
+    if (std::exchange(tick_, GetTick(step)) != GetTick(step)) consumer_.ConsumeTick(tick_ * options_.tick_interval_ms);
+  }
+
   // Raises the table's watermark to at least `watermark`.
   void EmitWatermark(int64_t watermark, TableActivity activity = TableActivity::kActive);
 
@@ -73,6 +79,7 @@ class TableScan {
   std::vector<WatermarkOverride> passes_;
   std::vector<WatermarkOverride> outliers_;
   int64_t watermark_ = kMinWatermark;
+  int64_t tick_ = INT64_MIN;
   int64_t row_count_ = 0;
 };
 

@@ -177,8 +177,10 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
     Table& table = tables_.at(key.table_index);
     TableProgress& progress = table.progress;
     if (!key.is_end) {
-      if (summary->has_rows && plan.pipelines[table.pipeline_index].cut != progress.cut)
+      if (const OrderKey& cut = plan.pipelines[table.pipeline_index].cut; summary->has_rows && cut != progress.cut) {
         RecordPass(table, key.step, epochs);
+        if (cut > OrderKey{key.step}) ReportTick(key.table_index, key.step, epochs);
+      }
       step_numbers[key.table_index].push_back(next_step_number_++);
       for (Output& output : outputs_) {
         if (output.table_index == key.table_index) output.step_watermarks.push_back(output.GetWatermark());
@@ -330,6 +332,17 @@ void StepMerger::ReportChange(const Output& output, size_t node_index, int64_t w
   const int64_t scan_index = output.scans.size() == 1 ? -1 : static_cast<int64_t>(node_index);
   epochs[output.source_index].watermark_changes.push_back(
       {{step_number, partition_id}, partition_id, table_watermark, scan_index, watermark});
+}
+
+void StepMerger::ReportTick(int table_index, int64_t step, std::map<int, TableEpoch>& epochs) {
+  for (const Output& output : outputs_) {
+    const auto scan = std::ranges::find(output.scans, table_index, &ScanWatermark::table_index);
+    if (scan == output.scans.end() || !scan->reports_ticks) continue;
+    const OrderKey cause{next_step_number_++, MakePartitionId(table_index, 0)};  // Every node must count it.
+    if (!output.reports_changes) continue;
+    epochs[output.source_index].watermark_changes.push_back(
+        {cause, cause.partition_id, kMinWatermark, kTickIndex, GetTick(step) * tick_interval_ms_});
+  }
 }
 
 void StepMerger::UpdateOutputs(std::map<int, TableEpoch>& epochs) {

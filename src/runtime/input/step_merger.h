@@ -65,6 +65,7 @@ class StepMerger {
   void PropagateIdleness(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
   int64_t UpdateFloor(const WatermarkTree& tree, size_t node_index);
   void ReportChange(const Output& output, size_t node_index, int64_t watermark, std::map<int, TableEpoch>& epochs);
+  void ReportTick(int table_index, int64_t step, std::map<int, TableEpoch>& epochs);
   void UpdateOutputs(std::map<int, TableEpoch>& epochs);
 
   bool is_first_node_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "plan/option_reader.h"
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/cast_literals.h"
 #include "sql/binder/grouping_binder.h"
@@ -248,7 +249,20 @@ class SelectBinder {
     return has_computed_output ? std::optional(columns) : std::nullopt;
   }
 
+  std::optional<int64_t> BindStateTtlHint() const {
+    std::optional<int64_t> ttl_ms;
+    for (const auto& [name, option] : select_.state_ttl_hint) {
+      if (ttl_ms) throw PlanError(option.location, "the STATE_TTL hint of a deduplication takes one table");
+      if (std::ranges::count(scope_.columns, name, &ScopeColumn::table_name) == 0)
+        throw PlanError(option.location, "the STATE_TTL hint names '{}', which is no table or alias in FROM", name);
+      ttl_ms = ParseDurationMs(option.value);
+      if (!ttl_ms) throw PlanError(option.location, "the STATE_TTL '{}' is no duration such as '1 h'", option.value);
+    }
+    return ttl_ms;
+  }
+
   void ApplyRank() {
+    rank_->hinted_ttl_ms = BindStateTtlHint();
     rank_->selected_columns = FindSelectedColumns();
     RelationOperation operation = *rank_;
     for (ExpressionPtr* expression : CollectExpressions(operation)) *expression = Rewrite(*expression, rank_location_);

@@ -64,6 +64,8 @@ Versions FindVersions(const RelationPtr& relation, SqlLocation location) {
                       {.right_time = order.expression, .primary_key = rank->keys, .keeps_last = order.is_descending}};
     ProjectRelation project = MakeIdentityProjection(*relation);
     if (order.is_descending) {
+      if (rank->hinted_ttl_ms.value_or(0) != 0)
+        throw PlanError(relation->location, "the versions of a temporal join cannot expire; remove the STATE_TTL hint");
       versions.relation = relation->inputs[0];
       project.expressions.back() = MakeBigIntLiteral(1);
     }

@@ -124,13 +124,15 @@ SyntaxName ParseTableName(TokenCursor& cursor) {
   return name;
 }
 
-OptionMap ParseHints(TokenCursor& cursor) {
+OptionMap ParseHints(TokenCursor& cursor, OptionMap* state_ttls) {
   OptionMap options;
   if (!cursor.Accept("/*+")) return options;
   while (!cursor.Accept("*/")) {
     if (cursor.Peek().kind == TokenKind::kEnd) cursor.ThrowExpected("*/ to close the hint");
     if (cursor.Accept("OPTIONS")) {
       options.merge(ParseOptions(cursor));
+    } else if (state_ttls != nullptr && cursor.Accept("STATE_TTL")) {
+      state_ttls->merge(ParseOptions(cursor));
     } else {
       cursor.TakeToken();
     }

@@ -19,8 +19,8 @@ std::vector<ParsedOption> ListOptions(std::string_view sql);
 
 CreateTableStatement ParseCreateTable(TokenCursor& cursor, SyntaxName name, CreateMode mode);
 OptionMap ParseOptions(TokenCursor& cursor);
-// Skips every hint but OPTIONS, whose options it returns.
-OptionMap ParseHints(TokenCursor& cursor);
+// Returns the options of OPTIONS hints. Adds those of STATE_TTL hints to `state_ttls`, if given. Skips all others.
+OptionMap ParseHints(TokenCursor& cursor, OptionMap* state_ttls = nullptr);
 SyntaxName ParseTableName(TokenCursor& cursor);
 SyntaxName ParseColumnName(TokenCursor& cursor);
 

@@ -76,7 +76,8 @@ SelectClause ParseSelect(TokenCursor& cursor) {
   SelectClause select;
   cursor.Expect("SELECT");
   const SqlLocation hint_location = cursor.location();
-  if (!ParseHints(cursor).empty()) throw PlanError(hint_location, "an OPTIONS hint must follow the name of its table");
+  if (!ParseHints(cursor, &select.state_ttl_hint).empty())
+    throw PlanError(hint_location, "an OPTIONS hint must follow the name of its table");
   select.is_distinct = !cursor.Accept("ALL") && cursor.Accept("DISTINCT");
   select.items = cursor.ParseList(ParseSelectItem);
   if (!cursor.Accept("FROM")) cursor.ThrowExpected("',' or FROM");

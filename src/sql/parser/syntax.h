@@ -149,6 +149,7 @@ struct SelectClause {
   SyntaxExpressionPtr having;
   std::map<std::string, OverClause> windows;
   SyntaxExpressionPtr qualify;
+  OptionMap state_ttl_hint;  // Durations by table name or alias.
 };
 
 // A view, or an element of a WITH clause.

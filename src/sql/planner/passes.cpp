@@ -133,7 +133,8 @@ void ReduceQueryAggregates(QueryState& state) {
 }
 
 void CreateRoots(QueryState& state) {
-  state.query.root = state.query.unfiltered_root = CreateOperators(*state.relation, state.window_identities);
+  state.query.root = state.query.unfiltered_root =
+      ApplyStateTtl(CreateOperators(*state.relation, state.window_identities), ReadStateTtl(state.settings));
 }
 
 void SelectOrderedKeyColumns(QueryState& state) {

@@ -61,7 +61,7 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   LogicalNode node{.location = location};
   const int time_column = first_key.expression->column_index;
   if (!has_window) {
-    node.operation = DeduplicateNode{std::move(key_columns), time_column};
+    node.operation = DeduplicateNode{std::move(key_columns), time_column, rank.hinted_ttl_ms};
   } else if (const AttachedWindow window{input.window->spec, start->column_index, end->column_index}; deduplicates) {
     node.operation = WindowDeduplicateNode{window, std::move(key_columns), time_column, first_key.is_descending};
   } else {

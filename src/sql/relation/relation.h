@@ -96,6 +96,7 @@ struct RankRelation {
   int64_t last_rank = kUnbounded;
   // If its select list computes other values too: the input columns that the list reads, before any pruning.
   std::optional<std::vector<int>> selected_columns;
+  std::optional<int64_t> hinted_ttl_ms;
 };
 
 // Appends the terms. Each of its expressions is a column.

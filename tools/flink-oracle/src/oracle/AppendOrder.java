@@ -44,6 +44,8 @@ final class AppendOrder {
     /** Every step that ends, with the changes of its overrides. */
     private final TreeMap<Step, List<Runnable>> stepEnds = new TreeMap<>(Map.of(Step.BEFORE_FIRST, new ArrayList<>()));
     private boolean hasIdlePartition;
+    /** The start of the tick of the last emitted record. */
+    private long tickMillis;
     /** Those of the partitions that count for the table's watermark. */
     private final List<ReplayingStrategy.SplitState> splitStates = new ArrayList<>();
 
@@ -147,7 +149,10 @@ final class AppendOrder {
                 watermark = Math.max(watermark, raisedWatermark);
             }
             stepEnds.putIfAbsent(step, new ArrayList<>());
-            addEvent(step, partition.split().index(), offset, () -> partition.emitRow(row, isOutlier));
+            addEvent(step, partition.split().index(), offset, () -> {
+                ClockedStateBackend.tickMillis = tickMillis = tick * settings.tickIntervalMillis;
+                partition.emitRow(row, isOutlier);
+            });
         }
     }
 
@@ -162,7 +167,10 @@ final class AppendOrder {
         }
         long[] sortKey = {delayedStep.tick, delayedStep.index, step.tick, step.index,
             partitionIndex == STEP_END ? 1 : 0, source.tableIndex(), partitionIndex, offset};
-        events.add(new CanonicalSchedule.Event(sortKey, Thread.currentThread(), action));
+        events.add(new CanonicalSchedule.Event(sortKey, Thread.currentThread(), () -> {
+            ClockedStateBackend.tickMillis = tickMillis;
+            action.run();
+        }));
     }
 
     /** Calls what Flink's timer calls every pipeline.auto-watermark-interval. */
