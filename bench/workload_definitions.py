@@ -31,9 +31,13 @@ class InputOptions:
 InputWriter = Callable[[Path, InputOptions], None]
 
 
-def write_vireo_input(directory: Path, options: InputOptions) -> None:
-    arguments = [f"--scale={options.scale}", f"--seconds={options.seconds}", f"--seed={options.seed}"]
+def write_vireo_input(directory: Path, options: InputOptions, *extra_arguments: str) -> None:
+    arguments = [f"--scale={options.scale}", f"--seconds={options.seconds}", f"--seed={options.seed}", *extra_arguments]
     subprocess.run([options.binary, "generate", f"--directory={directory}", *arguments], check=True)
+
+
+def write_billing_input(directory: Path, options: InputOptions) -> None:
+    write_vireo_input(directory, options, "--billing", f"--partitions={PARTITION_COUNT}")
 
 
 @dataclass(frozen=True)
@@ -112,6 +116,16 @@ PAYMENT_INPUT = SyntheticInput(event_generators.generate_payments, 600_000)
 
 WORKLOADS = {
     "vireo": Workload(read_sql("vireo/job.sql"), write_vireo_input, flink_heap_gib=20, duration_factor=1),
+    "billing": Workload(
+        # Flink has no TTL for one deduplication, and no key of this input reaches the hint's.
+        read_sql("billing/tables.sql", "billing/invoices.sql", "billing/reports.sql").replace(
+            "/*+ STATE_TTL('bids' = '1 h') */", ""
+        ),
+        write_billing_input,
+        flink_heap_gib=20,
+        supports_duckdb=False,
+        duration_factor=1,
+    ),
     "unshared": Workload(
         create_unshared_sql(),
         SyntheticInput(event_generators.generate_unshared_events, 600_000, time_stretch=40),

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "connectors/generator/billing_stream.h"
 #include "connectors/generator/vireo_producer.h"
 #include "reference/driver/override_text.h"
 #include "reference/driver/partition_clock.h"
@@ -23,6 +24,7 @@ struct GenerateArguments {
   size_t shard_count = 0;
   std::filesystem::path override_path;
   bool writes_archive = false;
+  bool writes_billing_tables = false;
   std::string brokers;
   VireoTopic topic{.name = "bid"};
   std::vector<std::string> properties;
@@ -86,6 +88,8 @@ int64_t GenerateBids(const GenerateArguments& arguments, const VireoParameters& 
   const int core_count = static_cast<int>(std::max(std::thread::hardware_concurrency(), 1U));
   const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 8);
   const int thread_count = arguments.thread_count > 0 ? arguments.thread_count : default_thread_count;
+  if (arguments.writes_billing_tables)
+    return WriteBillingFiles(parameters, std::filesystem::path(arguments.directory) / "input");
   if (arguments.shard_count > 0) return GenerateSampleShards(arguments, parameters, thread_count);
   if (!arguments.directory.empty()) {
     VireoFiles files{std::filesystem::path(arguments.directory) / "input" / "bid", arguments.sample_divisor};
@@ -157,6 +161,10 @@ void AddGenerateCommand(CLI::App& app) {
           ->needs(directory);
   command->add_option("--overrides", arguments->override_path, "Apply the clock overrides in this JSON lines file")
       ->needs(shards);
+  command
+      ->add_flag("--billing", arguments->writes_billing_tables, "Write the five tables of the billing workload instead")
+      ->needs(directory)
+      ->excludes("--archive", "--sample", "--shards", "--only-partitions");
   command->add_option("--property", arguments->properties, "A client property, such as compression.type=lz4")
       ->needs(kafka);
   command->footer(

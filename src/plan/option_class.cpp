@@ -28,7 +28,7 @@ const std::vector<Rule> kConnectorRules = {
       "sink.partition-commit.trigger"}},
     {kHarmless, {"auto-compaction", "compaction.file-size", "partition.time-extractor.*", "sink.partition-commit.*"}},
     // The generator's positions refer to one stream.
-    {kFixed, {"duration", "partitions", "rate-factor", "scale", "seed", "start-time"}},
+    {kFixed, {"billing-table", "duration", "partitions", "rate-factor", "scale", "seed", "start-time"}},
     {kResult,
      {"key.fields", "key.fields-prefix", "properties.isolation.level", "scan.watermark.max-lead",
       "scan.watermark.outlier-threshold", "sink.partitioner", "value.fields-include"}},

@@ -1,6 +1,7 @@
 #include "connectors/generator/generator_source.h"
 
 #include <absl/time/clock.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -11,7 +12,7 @@
 
 #include "connectors/chunk_buffer.h"
 #include "connectors/format_chunk_decoder.h"
-#include "connectors/generator/vireo_stream.h"
+#include "connectors/generator/billing_stream.h"
 #include "types/calendar.h"
 #include "types/number_text.h"
 #include "types/order_key.h"
@@ -31,17 +32,31 @@ int64_t GetThreadCpuNanos() {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
+std::vector<double> ComputeRates(const VireoParameters& parameters, std::optional<BillingTable> billing_table) {
+  return billing_table ? ComputeBillingRates(parameters, *billing_table) : ComputePartitionRates(parameters);
+}
+
+std::optional<BillingTable> ReadBillingTable(OptionReader& options) {
+  const auto name = options.FindString("billing-table");
+  if (!name) return std::nullopt;
+  const auto* entry = std::ranges::find(kBillingTableNames, *name);
+  if (entry == kBillingTableNames.end())
+    options.RefuseOption("billing-table", fmt::format("it must be one of {}", fmt::join(kBillingTableNames, ", ")));
+  return static_cast<BillingTable>(entry - kBillingTableNames.begin());
+}
+
 struct GeneratedChunk : RecordChunk {
   ChunkBuffer buffer;
 };
 
 class GeneratorSession final : public SourceSession {
  public:
-  GeneratorSession(std::string table_name, const VireoParameters& parameters, bool is_real_time,
-                   int64_t tick_interval_ms)
+  GeneratorSession(std::string table_name, const VireoParameters& parameters, std::optional<BillingTable> billing_table,
+                   bool is_real_time, int64_t tick_interval_ms)
       : table_name_(std::move(table_name)),
         parameters_(parameters),
-        rates_(ComputePartitionRates(parameters)),
+        billing_table_(billing_table),
+        rates_(ComputeRates(parameters, billing_table)),
         tick_interval_ms_(tick_interval_ms) {
     if (is_real_time) waker_ = std::jthread([this](const std::stop_token& stop) { WakeReaders(stop); });
   }
@@ -61,24 +76,30 @@ class GeneratorSession final : public SourceSession {
       parameters.end_ms = start_wall_ms + (parameters.end_ms - parameters.start_ms);
       parameters.start_ms = start_wall_ms;
     }
-    return std::make_unique<Reader>(*this, parameters, partition_index, position, parameters.start_ms - start_wall_ms,
-                                    std::move(on_readable));
+    const auto create_reader = [&]<typename Partition>(Partition records) -> std::unique_ptr<PartitionReader> {
+      return std::make_unique<Reader<Partition>>(*this, parameters, std::move(records), partition_index, position,
+                                                 parameters.start_ms - start_wall_ms, std::move(on_readable));
+    };
+    const double rate = rates_[partition_index];
+    return billing_table_ ? create_reader(BillingPartition(parameters, *billing_table_, partition_index, rate))
+                          : create_reader(VireoPartition(parameters, partition_index, rate));
   }
 
  private:
+  template <typename Partition>
   class Reader final : public PartitionReader {
    public:
-    Reader(GeneratorSession& session, const VireoParameters& parameters, int partition_index,
+    Reader(GeneratorSession& session, const VireoParameters& parameters, Partition partition, int partition_index,
            const ReadPosition& position, int64_t clock_offset_ms, Task on_readable)
         : session_(session),
           partition_index_(partition_index),
-          partition_(parameters, partition_index, session.rates_[partition_index]),
+          partition_(std::move(partition)),
           end_ms_(parameters.end_ms),
           start_offset_(position.offset),
           clock_offset_ms_(clock_offset_ms),
           on_readable_(std::move(on_readable)) {
       if (!position.resume_token.empty())
-        partition_.Restore(ByteReader(position.resume_token).Read<VireoPartition::State>());
+        partition_.Restore(ByteReader(position.resume_token).Read<typename Partition::State>());
     }
 
     ~Reader() override {
@@ -87,8 +108,8 @@ class GeneratorSession final : public SourceSession {
     }
 
     ReadResult Read(size_t max_bytes) override {
-      for (char skipped[VireoPartition::kMaxBidSize]; partition_.state().offset < start_offset_;) {
-        partition_.WriteNextBid(skipped);
+      for (char skipped[Partition::kMaxRecordSize]; partition_.state().offset < start_offset_;) {
+        partition_.WriteNextRecord(skipped);
       }
       if (partition_.IsFinished()) return {ReadStatus::kFinished, nullptr, 0, 0};
       int64_t end_ms = end_ms_;
@@ -116,13 +137,13 @@ class GeneratorSession final : public SourceSession {
       // In real time the timestamps are wall times. A shift by whole ticks keeps the order independent of the start.
       const int64_t tick_ms = session_.tick_interval_ms_;
       const int64_t shift_ms = session_.waker_.joinable() ? FloorDivide(-clock_offset_ms_, tick_ms) * tick_ms : 0;
-      char* output = chunk->buffer.Allocate(max_bytes + VireoPartition::kMaxBidSize);
+      char* output = chunk->buffer.Allocate(max_bytes + Partition::kMaxRecordSize);
       const char* limit = output + max_bytes;
       do {
         const int64_t offset = partition_.state().offset;
         const char* bid = output;
         chunk->append_timestamps.push_back(partition_.GetNextArrivalMs() + shift_ms);
-        output = partition_.WriteNextBid(output);
+        output = partition_.WriteNextRecord(output);
         chunk->records.push_back({{bid, output}, offset});
       } while (output < limit && partition_.GetNextArrivalMs() < end_ms);
       chunk->next_offset = partition_.state().offset;
@@ -133,7 +154,7 @@ class GeneratorSession final : public SourceSession {
 
     GeneratorSession& session_;
     const int partition_index_;
-    VireoPartition partition_;
+    Partition partition_;
     const int64_t end_ms_;
     const int64_t start_offset_;
     const int64_t clock_offset_ms_;  // Arrival time minus wall time.
@@ -156,6 +177,7 @@ class GeneratorSession final : public SourceSession {
 
   const std::string table_name_;
   const VireoParameters parameters_;
+  const std::optional<BillingTable> billing_table_;
   const std::vector<double> rates_;
   const int64_t tick_interval_ms_;
   std::atomic<int64_t> cpu_nanos_ = 0;
@@ -217,6 +239,7 @@ class GeneratorSource final : public Source {
       : table_(context.table),
         skips_(RecordSkips::ReadOption(context.options)),
         parameters_(ReadParameters(context.options)),
+        billing_table_(ReadBillingTable(context.options)),
         is_real_time_(context.options.GetBool("real-time", false)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)),
         format_(CreateFormat(context.options.GetChoice("format", {"json"}), "json.", table_->physical_columns,
@@ -242,14 +265,14 @@ class GeneratorSource final : public Source {
     if (!known.empty()) return known;
     const std::string descriptor = identity + std::to_string(is_real_time_ ? GetWallTimeMs() : 0);
     std::vector<PartitionInfo> partitions;
-    for (const double rate : ComputePartitionRates(parameters_)) {
+    for (const double rate : ComputeRates(parameters_, billing_table_)) {
       partitions.push_back({FormatPartitionName(static_cast<int>(partitions.size())), descriptor, rate});
     }
     return partitions;
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
-    return std::make_unique<GeneratorSession>(table_->name, parameters_, is_real_time_,
+    return std::make_unique<GeneratorSession>(table_->name, parameters_, billing_table_, is_real_time_,
                                               watermark_options_.tick_interval_ms);
   }
 
@@ -262,6 +285,7 @@ class GeneratorSource final : public Source {
   const TablePtr table_;
   const RecordSkips skips_;
   const VireoParameters parameters_;
+  const std::optional<BillingTable> billing_table_;
   const bool is_real_time_;
   const WatermarkOptions watermark_options_;
   const std::shared_ptr<const Format> format_;

@@ -16,7 +16,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kBufferSize = 256 << 10;
-constexpr size_t kMaxLineSize = VireoPartition::kMaxBidSize + 64;
+constexpr size_t kMaxLineSize = VireoPartition::kMaxRecordSize + 64;
 // The arrival times in one batch, when the producer does not wait for the clock.
 constexpr int64_t kBacklogBatchDurationMs = 200;
 
@@ -56,7 +56,7 @@ int64_t GenerateInParallel(const VireoParameters& parameters, int thread_count, 
 // Writes the next bid and a line break to `output`, which has room for kMaxLineSize bytes. Returns the end.
 char* WriteNextLine(VireoPartition& bids, const VireoFiles& files, char* output) {
   const int64_t arrival_ms = bids.GetNextArrivalMs();
-  output = bids.WriteNextBid(output);
+  output = bids.WriteNextRecord(output);
   if (files.clock_offset_ms) {  // The field overwrites the closing brace.
     output = fmt::format_to(output - 1, R"(,"append_time":{}}})", arrival_ms + *files.clock_offset_ms);
   }
@@ -136,13 +136,13 @@ void WriteShardedSample(VireoPartition& bids, const VireoSampleShards& shards,
     for (std::ofstream& file : files) file << '{' << event_time_field << step_field;
     event_time_field.clear();
   };
-  for (char buffer[VireoPartition::kMaxBidSize]; !bids.IsFinished();) {
+  for (char buffer[VireoPartition::kMaxRecordSize]; !bids.IsFinished();) {
     if (const int64_t next_step = assign_step(bids.state().offset, bids.GetNextArrivalMs()); next_step != step) {
       end_step();
       step = next_step;
       step_field = FormatStepField(next_step);
     }
-    const std::string_view bid(buffer, bids.WriteNextBid(buffer) - 1);  // Without the closing brace.
+    const std::string_view bid(buffer, bids.WriteNextRecord(buffer) - 1);  // Without the closing brace.
     const auto write_if_sampled = [&](uint64_t key, size_t first_file_index) {
       if (key % shards.sample_divisor != 0) return;
       files[first_file_index + key / shards.sample_divisor % shards.shard_count] << bid << step_field;
@@ -207,7 +207,7 @@ int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& to
   const int64_t step_ms = std::max(options.linger_ms, topic.is_live ? 0 : kBacklogBatchDurationMs);
   return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
     TopicProducer producer(options, parameters.partition_count);
-    char bid[VireoPartition::kMaxBidSize];
+    char bid[VireoPartition::kMaxRecordSize];
     for (int64_t time_ms = parameters.start_ms; time_ms < parameters.end_ms;) {
       time_ms = std::min(time_ms + step_ms, parameters.end_ms);
       if (topic.is_live) absl::SleepFor(absl::FromUnixMillis(time_ms + topic.clock_offset_ms) - absl::Now());
@@ -217,7 +217,7 @@ int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& to
       for (auto& [index, bids] : partitions) {
         while (bids.GetNextArrivalMs() < time_ms) {
           const int64_t send_time_ms = bids.GetNextArrivalMs() + topic.clock_offset_ms;
-          producer.Append(index, send_time_ms, {bid, bids.WriteNextBid(bid)});
+          producer.Append(index, send_time_ms, {bid, bids.WriteNextRecord(bid)});
         }
       }
       producer.Flush();

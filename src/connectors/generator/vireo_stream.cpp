@@ -3,60 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
-#include "formats/text/number_writer.h"
-#include "types/calendar.h"
+#include "connectors/generator/record_text.h"
 
 // The recorded digests of Flink's output depend on every draw here and on its order.
 namespace lockstep {
 namespace {
 
-uint64_t MixBits(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
-
-uint64_t DrawBits(uint64_t& random_state) { return MixBits(random_state += 0x9e3779b97f4a7c15); }
-double DrawUniform(uint64_t& random_state) { return static_cast<double>(DrawBits(random_state) >> 11) * 0x1p-53; }
-
-// 90% of the events arrive within 200 ms, 9.9% within 3 s, and 0.1% after 4 to 30 s.
-int64_t DrawDelayMs(uint64_t& random_state) {
-  const double quantile = DrawUniform(random_state);
-  const double fraction = DrawUniform(random_state);
-  if (quantile < 0.9) return static_cast<int64_t>(fraction * 200);
-  if (quantile < 0.999) return static_cast<int64_t>(200 + fraction * 2800);
-  return static_cast<int64_t>(4000 + fraction * 26000);
-}
-
-template <size_t Size>
-char* WriteLiteral(const char (&text)[Size], char* output) {
-  std::memcpy(output, text, Size - 1);
-  return output + Size - 1;
-}
-
 // `name` has at most 7 characters and is padded with zeros.
 char* WriteName(const char (&name)[8], char* output) {
   std::memcpy(output, name, sizeof(name));
   return output + sizeof(name) - std::countl_zero(LoadUnaligned<uint64_t>(name)) / 8;
-}
-
-// Writes the last `count` hexadecimal digits of `value`, at most 8.
-char* WriteHex(uint64_t value, int count, char* output) {
-  uint64_t nibbles = value & 0xffffffff;
-  nibbles = (nibbles | nibbles << 16) & 0x0000ffff0000ffff;
-  nibbles = (nibbles | nibbles << 8) & 0x00ff00ff00ff00ff;
-  nibbles = (nibbles | nibbles << 4) & 0x0f0f0f0f0f0f0f0f;
-  const uint64_t is_letter = (nibbles + 0x0606060606060606) >> 4 & 0x0101010101010101;
-  const uint64_t text =
-      __builtin_bswap64(nibbles + 0x3030303030303030 + is_letter * ('a' - '0' - 10)) >> (64 - 8 * count);
-  std::memcpy(output, &text, sizeof(text));
-  return output + count;
-}
-
-char* WriteUuid(uint64_t high, uint64_t low, char* output) {
-  output = WriteHex(high >> 16, 4, WriteLiteral("-", WriteHex(high >> 32, 8, output)));
-  output = WriteHex(low >> 48, 4, WriteLiteral("-", WriteHex(high, 4, WriteLiteral("-", output))));
-  return WriteHex(low, 8, WriteHex(low >> 32, 4, WriteLiteral("-", output)));
 }
 
 // As "%.6f", for a `score` from 0 to 1.
@@ -114,7 +70,7 @@ void VireoPartition::DrawNextArrival() {
   state_.elapsed_ms -= std::log1p(-DrawUniform(state_.random_state)) * 1000 / events_per_second_;
 }
 
-char* VireoPartition::WriteNextBid(char* output) {
+char* VireoPartition::WriteNextRecord(char* output) {
   const bool is_retry = state_.offset++ > 0 && DrawUniform(state_.random_state) < 0.005;
   if (!is_retry) {
     state_.last_random_state = state_.random_state;
@@ -158,10 +114,7 @@ char* VireoPartition::WriteBid(uint64_t& random_state, int64_t arrival_ms, char*
   output = WriteDecimal(price_units, 4, true, WriteLiteral(R"(","price":)", output));
   output = WriteScore(fraud_score, WriteLiteral(R"(,"fraud_score":)", output));
   output = is_win ? WriteLiteral(R"(,"is_win":true)", output) : WriteLiteral(R"(,"is_win":false)", output);
-  const int64_t millis = FloorModulo(event_ms, kMillisPerSecond);
-  output = timestamp_writer_.Write({event_ms - millis}, WriteLiteral(R"(,"event_time":")", output));
-  output = WriteLastDigits(SplitEightDigits(millis), 3, WriteLiteral(".", output));
-  return WriteLiteral(R"("})", output);
+  return FinishRecord(event_ms, timestamp_writer_, output);
 }
 
 }  // namespace lockstep

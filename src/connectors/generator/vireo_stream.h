@@ -34,7 +34,7 @@ std::vector<double> ComputePartitionRates(const VireoParameters& parameters);
 // The bids of one partition, as JSON, in arrival order. Not thread-safe.
 class VireoPartition {
  public:
-  static constexpr size_t kMaxBidSize = 512;
+  static constexpr size_t kMaxRecordSize = 512;
 
   // All that determines the rest of the partition. It is trivially copyable.
   struct State {
@@ -61,8 +61,8 @@ class VireoPartition {
   int64_t GetNextArrivalMs() const { return parameters_.start_ms + static_cast<int64_t>(state_.elapsed_ms); }
   bool IsFinished() const { return GetNextArrivalMs() >= parameters_.end_ms; }
 
-  // Writes the next bid without a line break to `output`, which has room for kMaxBidSize bytes. Returns its end.
-  char* WriteNextBid(char* output);
+  // Writes the next bid without a line break to `output`, which has room for kMaxRecordSize bytes. Returns its end.
+  char* WriteNextRecord(char* output);
 
  private:
   // Draws ranks in [0, count) with a probability about proportional to (rank + 1)^-exponent.
