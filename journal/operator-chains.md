@@ -55,3 +55,9 @@ queue. A temporal join whose own order is not needed asks only for the entry and
 
 `tools.fuzz --chains` draws up to five operators over each other. Half of the queries end in a hash of a LISTAGG without a key, which shows any change of order. It found a late row that was
 reported twice, and a missing sort key when a temporal join had exactly one due row.
+
+## Cost
+
+One run of `workloads/billing/invoices.sql` from the generator, in append order with a TTL of 10 s and an interval of 5 s: 17.1 CPU-seconds for 8.8 million events. It ran under `perf` at a load
+of about 160 on 32 cores, before the interval join moved to runs, and its output was not checked. Page faults were 21%, the generator about 9%, and `memcmp` and sorting 11%.
+The next steps are a run on an idle machine, and sorting held rows by a fixed-size prefix of their ranks.

@@ -205,7 +205,8 @@ TEST(PhysicalPlanTest, KeepsCascadesAndJoinsNative) {
 }
 
 TEST(PhysicalPlanTest, ChainsOperatorsWhereTheExactWatermarkSequenceMatters) {
-  for (const std::string& query : {MakeAggregate("derived", "MAX(x)", "SESSION"), MakeAggregate("mixed", "SUM(x)")}) {
+  for (const std::string& query : {MakeAggregate("derived PARTITION BY k", "MAX(x)", "SESSION") + ", k",
+                                   MakeAggregate("mixed", "SUM(x)") + ", k"}) {
     const PhysicalPlan plan = PlanQueries({query});
     EXPECT_TRUE(plan.query_reports[0].is_native) << query;
     EXPECT_EQ(CollectSteps<OperatorStep>(plan).back().distribution, Distribution::kHash) << query;
