@@ -11,6 +11,7 @@
 #include "native/aggregate/slice_operator.h"
 #include "native/expression/column_evaluator.h"
 #include "native/reordering_operator.h"
+#include "native/window_ordering.h"
 #include "physical/combiner_planner.h"
 #include "physical/distinct_count_rewrite.h"
 #include "physical/state_id.h"
@@ -106,18 +107,54 @@ class AggregatePlanner {
     plan->has_ordered_input = step.inputs[0].is_ordered = input_.has_order_keys && input_.streams.size() == 1;
     step.create_operator = [plan](const OperatorContext&) { return CreateCombiner(plan); };
     std::vector<int64_t> lengths;
-    for (const CombinerLevel& level : plan->levels) lengths.push_back(level.slices.slice_length());
+    std::vector<std::pair<const CombinerLevel*, CombinerPlan>> owner_plans;
+    for (CombinerLevel& level : plan->levels) {
+      lengths.push_back(level.slices.slice_length());
+      if (auto owner_plan = ShareLevelOutputs(step.output_count, input_.settings, level)) {
+        owner_plans.emplace_back(&level, *std::move(owner_plan));
+        step.query_indexes.resize(++step.output_count);
+      }
+    }
     const int node_index =
         AddOperator(fmt::format("Combine {} accumulators in slices of {} ms{}", plan->levels[0].layout->specs().size(),
                                 fmt::join(lengths, ", "), group.roll_ups.empty() ? "" : ", and roll up to fewer keys"),
                     std::move(step));
-    for (int index = 0; index < std::ssize(aggregates); ++index) PlanFinal(aggregates[index], {node_index, index});
+    std::vector<StreamId> partials;
+    for (int index = 0; index < std::ssize(aggregates); ++index) partials.push_back({node_index, index});
+    for (const auto& [level, owner_plan] : owner_plans) {
+      const int owner_index = PlanOwnerCombiner({node_index, level->shared_output_index}, owner_plan,
+                                                aggregates[level->outputs.front().output_index]);
+      for (int index = 0; const CombinerOutput& output : level->outputs)
+        partials[output.output_index] = {owner_index, index++};
+    }
+    for (int index = 0; index < std::ssize(aggregates); ++index)
+      PlanFinal(aggregates[index], partials[index], /*is_on_owner=*/partials[index].node_index != node_index);
   }
 
-  void PlanFinal(const BoundAggregate* aggregate, StreamId partials) {
+  // Sends `partials`, which have the keys of `aggregate`, to their owners. Returns the index of the combiner there.
+  int PlanOwnerCombiner(StreamId partials, const CombinerPlan& owner_plan, const BoundAggregate* aggregate) {
+    OperatorStep exchange = CreateKeyedStep({aggregate}, {partials});
+    exchange.state_id = ComputeStateId("partials of " + aggregate->request->signature);
+    exchange.spills_itself = true;
+    exchange.create_operator = [](const OperatorContext&) { return CreateForwardingOperator(); };
+    const int exchange_index = AddOperator("Send each partial to its owner once", std::move(exchange));
+    const CombinerLevel& level = owner_plan.levels.front();
+    OperatorStep step{.inputs = {{.streams = {{exchange_index}}}},
+                      .distribution = Distribution::kLocal,
+                      .output_count = static_cast<int>(level.outputs.size())};
+    step.query_indexes.resize(step.output_count);
+    step.create_operator = [plan = std::make_shared<CombinerPlan>(owner_plan)](const OperatorContext&) {
+      return CreateCombiner(plan);
+    };
+    return AddOperator(fmt::format("Merge the partials of all nodes in slices of {} ms", level.slices.slice_length()),
+                       std::move(step));
+  }
+
+  void PlanFinal(const BoundAggregate* aggregate, StreamId partials, bool is_on_owner) {
     const StateName name = FindOrCreateStateName(state_names_, "final aggregate 1: ", aggregate->request->signature);
     const AggregateMemberPtr member = CreateMember(*aggregate, aggregate->definition.accumulators(), -1, name);
     OperatorStep step = CreateKeyedStep({aggregate}, {partials});
+    step.has_input_on_owner = is_on_owner;
     step.state_id = name.state_id;
     step.state_names = {name};
     step.state_names.back().grouping_signature = input_.signature + aggregate->grouping_signature;

@@ -21,6 +21,8 @@ constexpr int64_t kMinLevelRatio = 4;
 constexpr int64_t kMinLevelAggregateCount = 3;
 // A level whose slices span more checkpoints would hold memory and reduce nothing, unless input is a backlog.
 constexpr int64_t kMaxCheckpointsPerSlice = 3;
+// With fewer outputs, merging a partial once more on its owner costs as much as sending it for each.
+constexpr size_t kMinSharedOutputCount = 3;
 
 int64_t GetSliceLength(const BoundAggregate* aggregate) {
   return WindowAssigner(aggregate->definition.window()).slice_length();
@@ -130,17 +132,22 @@ void AddCoarserLevels(std::vector<CombinerOutput> outputs, CombinerPlan& plan) {
   }
 }
 
+// Replaces each accumulator number of `outputs` by its index in `needed`, to which it appends.
+void RenumberAccumulators(std::vector<CombinerOutput>& outputs, std::vector<int>& needed) {
+  for (CombinerOutput& output : outputs) {
+    for (int& accumulator : output.accumulators) accumulator = FindOrAppend(needed, accumulator);
+    if (output.presence_accumulator >= 0)
+      output.presence_accumulator = FindOrAppend(needed, output.presence_accumulator);
+  }
+}
+
 // Gives each level only the accumulators that its outputs and children need. The outputs refer to `specs` at first.
 void AssignAccumulators(const std::vector<AccumulatorSpec>& specs, CombinerPlan& plan) {
   std::vector<std::vector<int>> needed_by_level(plan.levels.size());
   for (size_t index = plan.levels.size(); index-- > 0;) {
     CombinerLevel& level = plan.levels[index];
     std::vector<int>& needed = needed_by_level[index];
-    for (CombinerOutput& output : level.outputs) {
-      for (int& accumulator : output.accumulators) accumulator = FindOrAppend(needed, accumulator);
-      if (output.presence_accumulator >= 0)
-        output.presence_accumulator = FindOrAppend(needed, output.presence_accumulator);
-    }
+    RenumberAccumulators(level.outputs, needed);
     level.layout = std::make_shared<RecordLayout>(SelectElements(specs, needed));
     if (level.parent_level < 0) continue;
     for (const int accumulator : needed) {
@@ -245,6 +252,26 @@ CombinerPlan PlanCombiner(const CombinerGroup& group, const AggregateSettings& s
   }
   AssignAccumulators(specs, plan);
   return plan;
+}
+
+std::optional<CombinerPlan> ShareLevelOutputs(int output_index, const AggregateSettings& settings,
+                                              CombinerLevel& level) {
+  if (level.parent_keys.empty() || level.outputs.size() < kMinSharedOutputCount) return std::nullopt;
+  level.shared_output_index = output_index;
+  CombinerLevel owner_level{.slices = level.slices, .parent_keys = level.parent_keys, .outputs = level.outputs};
+  std::iota(owner_level.parent_keys.begin(), owner_level.parent_keys.end(), 0);
+  RenumberAccumulators(owner_level.outputs, level.shared_accumulators);
+  for (int index = 0; CombinerOutput & output : owner_level.outputs) {
+    output.output_index = index++;
+    output.reports_late_rows = false;
+  }
+  std::vector<AccumulatorSpec> specs = SelectElements(level.layout->specs(), level.shared_accumulators);
+  // The number of input rows does not bound a sum of partial counts.
+  for (AccumulatorSpec& spec : specs) {
+    if (spec.kind == AccumulatorKind::kShortCount) spec.kind = AccumulatorKind::kCount;
+  }
+  owner_level.layout = std::make_shared<RecordLayout>(std::move(specs));
+  return CombinerPlan{.input_form = InputForm::kPartials, .levels = {std::move(owner_level)}, .settings = settings};
 }
 
 }  // namespace lockstep

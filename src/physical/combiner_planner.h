@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,5 +24,10 @@ std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const
 
 // Also adds the combiner's input to `columns`, which are those of group.ListAll().
 CombinerPlan PlanCombiner(const CombinerGroup& group, const AggregateSettings& settings, AggregateColumns& columns);
+
+// If `level` has enough outputs, gives it the shared output `output_index`, and returns the combiner that merges that
+// output on the owner of each key. Its output i belongs to level.outputs[i].
+std::optional<CombinerPlan> ShareLevelOutputs(int output_index, const AggregateSettings& settings,
+                                              CombinerLevel& level);
 
 }  // namespace lockstep

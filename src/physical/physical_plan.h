@@ -108,6 +108,8 @@ struct OperatorStep {
   int output_count = 1;
   // Identifies the state in checkpoints, and is unique in the plan. Empty for kLocal.
   std::string state_id;
+  // For kHash: each input row is produced on the node that owns its key, so the step needs no exchange.
+  bool has_input_on_owner = false;
   // For kSingle: the state is a few records whatever the input, so it is cheaper to move than the rows are.
   bool has_small_state = false;
   // The operator keeps the bulk of its state in OperatorContext::pages, so the runtime never spills it by key group.

@@ -155,6 +155,18 @@ TEST(PhysicalPlanTest, StateIdsDependOnModeAndMeaningButNotOnOtherQueries) {
   EXPECT_NE(state_ids, CollectStateIds(PlanQueries({query + " AND n <= 2"})));
 }
 
+TEST(PhysicalPlanTest, AggregatesOfOneKeyAndSliceShareOneExchange) {
+  std::vector<std::string> queries;
+  for (const char* function : {"SUM", "MIN", "MAX"})
+    queries.push_back(MakeAggregate("a", fmt::format("CAST({}(v) AS DOUBLE)", function)) + ", k");
+  const PhysicalPlan plan = PlanQueries(queries);
+  const auto has_exchange = [](const OperatorStep& step) {
+    return step.distribution != Distribution::kLocal && !step.has_input_on_owner;
+  };
+  EXPECT_EQ(std::ranges::count_if(CollectSteps<OperatorStep>(plan), has_exchange), 1);
+  EXPECT_THAT(CollectStateIds(PlanQueries({queries[1]})), IsSubsetOf(CollectStateIds(plan)));
+}
+
 TEST(PhysicalPlanTest, AnAddedQuerySharesOperatorsButNotAccumulatorsWithAnOlderOne) {
   const PlannerOptions options{.query_starts = {{}, {.checkpoint_id = 7}}};
   const std::string combined_query = MakeAggregate("a", "CAST(SUM(v) AS DOUBLE)");

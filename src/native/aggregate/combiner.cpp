@@ -53,28 +53,48 @@ void RemoveLateRows(const CombinerOutput& target, const Batch& partials, std::ve
   late_rows.ReportRows(target.output_index, partials, output);
 }
 
-void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t key_count, OperatorOutput& output) {
+Batch SelectAccumulators(const Batch& partials, size_t key_count, std::span<const int> accumulators) {
   std::vector<int> keys(key_count);
   std::iota(keys.begin(), keys.end(), 0);
-  Batch selection = SelectColumns(partials, key_count, keys, target.accumulators);
+  Batch selection = SelectColumns(partials, key_count, keys, accumulators);
   selection.order = {.watermarks = partials.order.watermarks};
+  return selection;
+}
+
+// Returns the rows of `partials` that `target` counts, and reports those that are late for it.
+std::vector<uint32_t> SelectCountedRows(const CombinerOutput& target, const Batch& partials, size_t key_count,
+                                        OperatorOutput& output) {
+  std::vector<uint32_t> rows = target.presence_accumulator >= 0
+                                   ? ListPositiveRows(*partials.columns[key_count + target.presence_accumulator])
+                                   : MakeRowRange(0, partials.row_count);
+  if (partials.order.watermarks) RemoveLateRows(target, partials, rows, output);
+  return rows;
+}
+
+void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t key_count, OperatorOutput& output) {
+  Batch selection = SelectAccumulators(partials, key_count, target.accumulators);
   if (target.presence_accumulator >= 0 || partials.order.watermarks) {
-    std::vector<uint32_t> rows = target.presence_accumulator >= 0
-                                     ? ListPositiveRows(*partials.columns[key_count + target.presence_accumulator])
-                                     : MakeRowRange(0, partials.row_count);
-    if (partials.order.watermarks) RemoveLateRows(target, partials, rows, output);
+    const std::vector<uint32_t> rows = SelectCountedRows(target, partials, key_count, output);
     if (rows.empty()) return;
     if (rows.size() < partials.row_count) selection = TakeRows(selection, rows);
   }
   output.Emit(target.output_index, std::move(selection));
 }
 
+void EmitSharedPartials(const CombinerLevel& level, const Batch& partials, OperatorOutput& output) {
+  const size_t key_count = level.parent_keys.size();
+  if (partials.order.watermarks) {
+    for (const CombinerOutput& target : level.outputs) SelectCountedRows(target, partials, key_count, output);
+  }
+  output.Emit(level.shared_output_index, SelectAccumulators(partials, key_count, level.shared_accumulators));
+}
+
 class Level {
  public:
-  Level(const CombinerLevel& plan, const AggregateSettings& settings, bool has_ordered_input)
+  Level(const CombinerLevel& plan, const AggregateSettings& settings, InputForm form, bool has_ordered_input)
       : plan_(plan),
         settings_(settings),
-        form_(plan.parent_level < 0 ? InputForm::kRows : InputForm::kPartials),
+        form_(form),
         context_{*plan.layout, plan.parent_keys.size(), metrics_},
         slices_(plan.slices, context_, has_ordered_input) {}
 
@@ -219,6 +239,7 @@ class Level {
           SelectColumns(partials, context_.key_count, child->plan_.parent_keys, child->plan_.parent_accumulators),
           output);
     }
+    if (plan_.shared_output_index >= 0) return EmitSharedPartials(plan_, partials, output);
     for (const CombinerOutput& target : plan_.outputs) EmitPartials(target, partials, context_.key_count, output);
   }
 
@@ -259,8 +280,9 @@ class Combiner final : public Operator {
  public:
   explicit Combiner(std::shared_ptr<const CombinerPlan> plan) : plan_(std::move(plan)) {
     for (const CombinerLevel& level : plan_->levels) {
+      const InputForm form = level.parent_level < 0 ? plan_->input_form : InputForm::kPartials;
       levels_.push_back(
-          std::make_unique<Level>(level, plan_->settings, plan_->has_ordered_input && level.parent_level < 0));
+          std::make_unique<Level>(level, plan_->settings, form, plan_->has_ordered_input && level.parent_level < 0));
       if (level.parent_level >= 0) levels_[level.parent_level]->AddChild(*levels_.back());
     }
   }

@@ -5,6 +5,7 @@
 
 #include "native/aggregate/aggregate_settings.h"
 #include "native/aggregate/record_layout.h"
+#include "native/aggregate/slice_tables.h"
 #include "native/operator.h"
 #include "native/window_assigner.h"
 
@@ -27,9 +28,14 @@ struct CombinerLevel {
   int parent_level = -1;                       // -1 for the first level, which folds the input rows.
   std::vector<int> parent_accumulators;        // For each accumulator, its number in the parent.
   std::vector<CombinerOutput> outputs;
+  // Unless it is -1, this output gets the `shared_accumulators` of each partial once, and `outputs` only report late
+  // rows.
+  int shared_output_index = -1;
+  std::vector<int> shared_accumulators;
 };
 
 struct CombinerPlan {
+  InputForm input_form = InputForm::kRows;
   bool has_ordered_input = false;
   // A BOOLEAN column that selects the input rows, or -1. The combiner copies a few of them at a time, which stay in
   // cache.
@@ -38,8 +44,8 @@ struct CombinerPlan {
   AggregateSettings settings;
 };
 
-// Pre-aggregates, ahead of the exchange, for order-insensitive aggregates with one key or part of it. The input has
-// InputForm::kRows and each output InputForm::kPartials. A row costs one lookup, however many aggregates there are; a
+// Pre-aggregates, ahead of the exchange, for order-insensitive aggregates with one key or part of it. Each
+// output has InputForm::kPartials. A row costs one lookup, however many aggregates there are; a
 // closed slice rolls up into coarser levels. A row that is behind its slice stays a partial of its own with its
 // watermark, and is reported if it is late for an output. A level that does not reduce its input is bypassed. It has no
 // snapshot (see Flush).

@@ -154,7 +154,7 @@ bool DataflowGraph::HasDataDependentExpansion() const {
 void DataflowGraph::PlaceOperator(int operator_index, const Topology& topology) {
   const OperatorStep& step = GetStep<OperatorStep>(operator_index);
   OperatorLayout& layout = layouts_[operator_index];
-  const bool is_local = step.distribution == Distribution::kLocal;
+  const bool is_local = step.distribution == Distribution::kLocal || step.has_input_on_owner;
   for (const int producer_index : layout.producer_indexes) {
     LOCKSTEP_CHECK(producer_index < operator_index, "step {} follows its consumer {}", producer_index, operator_index);
     dependent_operators_[producer_index].push_back(operator_index);

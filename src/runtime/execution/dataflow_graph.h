@@ -24,7 +24,7 @@ class DataflowGraph {
     std::vector<int> producer_indexes;  // The sources and operators whose watermarks it follows, one for each stream.
     int depth = 0;                      // The operators on its longest path from a source, with itself.
     int exchange_depth = 0;             // Likewise, without local operators.
-    size_t hop_count = 0;               // Of its input. It is 0 for a local operator and on a single node.
+    size_t hop_count = 0;               // Of its input. It is 0 without an exchange, and on a single node.
     uint32_t single_key_group = 0;      // For Distribution::kSingle.
     std::optional<OperatorRing> ring;   // For some of those, in a large cluster.
   };

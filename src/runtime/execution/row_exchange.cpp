@@ -148,6 +148,7 @@ void RowExchange::ForwardProgress(Epoch& epoch, EpochProgress::Phase phase) {
 
 void RowExchange::AnnounceShards(int operator_index, std::span<const KeyGroupRange> ranges) {
   SetShards(operator_index, topology_.node_index, ranges);
+  if (graph_.GetLayout(operator_index).hop_count == 0) return;
   ByteWriter writer(shard_ranges_frame_);
   if (shard_ranges_frame_.empty()) writer.Write(FrameKind::kShardRanges);
   writer.Write(operator_index);
