@@ -21,6 +21,7 @@ void PartCopier::CopyParts(proto::Manifest& manifest) {
   for (const auto& [key, bytes] : buffered_copies_) buffered_byte_count_ += bytes.size();
 
   std::vector<std::string> source_keys;
+  source_keys.reserve(planned_copies_.size());
   for (const auto& [key, copies] : planned_copies_) source_keys.push_back(key);
   std::ranges::stable_sort(source_keys, std::greater(), ParsePartCheckpointId);
   std::string missing_key;
