@@ -86,6 +86,8 @@ class LogEntry:
 class Listing:
     time: int
     sizes: dict[str, int]
+    # The parts with state of the last checkpoint; None if a later one replaced it before they were read.
+    state_keys: list[str] | None = dataclasses.field(default_factory=list)
 
 
 @dataclasses.dataclass

@@ -152,7 +152,10 @@ def add_publication_times(sink: SinkRecord, run: RunRecord, publication_times: d
 
 
 def check_store_size(run: RunRecord, publication_times: dict[int, int]) -> Iterator[str]:
-    """A saved part with output must stay until that is published. Any other part counts from its first listing."""
+    """A saved part with output must stay until that is published.
+
+    Any other part counts from the first listing at which the last checkpoint has no state in it.
+    """
     saves = [entry for entry, _ in run.get_saves()]
     part_publication_times = {
         (shard, entry.attempt_id, checkpoint.checkpoint_id): publication_times.get(checkpoint.checkpoint_id, 0)
@@ -164,7 +167,11 @@ def check_store_size(run: RunRecord, publication_times: dict[int, int]) -> Itera
         counts = Counter(key.partition("/")[0] for key in listing.sizes)
         if counts["log"] > MAX_LOG_ENTRY_COUNT or counts["manifests"] > MAX_MANIFEST_COUNT:
             yield f"at {listing.time} the store has {counts['log']} log entries and {counts['manifests']} manifests"
-        for key in (key for key in listing.sizes if key.startswith("parts/")):
+        if listing.state_keys is None:
+            continue
+        for key in listing.state_keys:
+            first_listing_times.pop(key, None)
+        for key in sorted(key for key in listing.sizes.keys() - listing.state_keys if key.startswith("parts/")):
             shard, attempt_id, checkpoint_id = map(int, re.split("[-/]", key)[2:5])
             publication_time = part_publication_times.get((shard, attempt_id, checkpoint_id), 0)
             start_time = max(first_listing_times.setdefault(key, listing.time), publication_time)

@@ -69,6 +69,7 @@ class StoreObserver:
         self._definitions: dict[str, Fields] = {}
         self._absent_time = 0
         self._manifest_key = ""
+        self._index_extents: list[Fields] = []
         self._sequence = max((int(key.removeprefix("log/")) for key in self._store.list_objects("log/")), default=1)
 
     def observe_job(self, deadline: int, stop_watermark: float = math.inf) -> None:
@@ -82,7 +83,8 @@ class StoreObserver:
                 time.sleep(POLL_INTERVAL_SECONDS)
 
     def record_listing(self) -> None:
-        self.listings.append(Listing(get_time_ms(), self._store.list_objects()))
+        state_keys = self._read_state_keys()
+        self.listings.append(Listing(get_time_ms(), self._store.list_objects(), state_keys))
 
     def read_overrides(self) -> list[Override]:
         overrides = []
@@ -96,6 +98,15 @@ class StoreObserver:
                 kind, step = OVERRIDE_KINDS[get_number(fields, 1)], {"tick": tick, "index": index}
                 overrides.append(Override(partition, offset, kind, step, get_number(fields, 42)))
         return overrides
+
+    def _read_state_keys(self) -> list[str] | None:
+        keys: set[str] = set()
+        for extent in self._index_extents:
+            if (part := self._store.read_object(get_bytes(extent, 1).decode())) is None:
+                return None
+            index = parse_fields(part[get_number(extent, 2) :][: get_number(extent, 3)])
+            keys.update(get_bytes(parse_fields(share), 1).decode() for share in index[700])
+        return sorted(keys)
 
     def _read_next_entry(self) -> bool:
         request_time = get_time_ms()
@@ -124,6 +135,7 @@ class StoreObserver:
             return None
         self._manifest_key = manifest_key
         manifest = self._read_referenced_message(manifest_key)
+        self._index_extents = [parse_fields(get_bytes(parse_fields(part), 2)) for part in manifest[7]]
         if get_number(manifest, 4) == 0:
             return None
         definition_key = get_bytes(parse_fields(get_bytes(manifest, 540)), 1).decode()

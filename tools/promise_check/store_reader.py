@@ -76,9 +76,13 @@ class StoreReader:
         self._host = endpoint.netloc
         self._connection = connection_type(endpoint.netloc, timeout=60)
 
+    def read_object(self, key: str) -> bytes | None:
+        """Returns None if the object does not exist."""
+        return self._send_request(self._prefix + key, {})
+
     def read_message(self, key: str) -> Fields | None:
         """Returns None if the object does not exist."""
-        body = self._send_request(self._prefix + key, {})
+        body = self.read_object(key)
         return None if body is None else parse_fields(body[HEADER_SIZE:])
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:

@@ -242,6 +242,15 @@ def test_bounded_job_may_leave_no_part_and_no_override():
     assert {"store_size", "overrides", "completeness", "finished"} <= check_record(run, [sink]).get_failed_checks()
 
 
+@pytest.mark.parametrize("has_state", [False, True])
+def test_only_a_part_with_state_may_outlive_its_attempt(has_state):
+    run, sink = make_record()
+    keep_obsolete_part(run, sink)
+    for listing in run.listings:
+        listing.state_keys = list(listing.sizes) if has_state else ["parts/job-0/02-15000-0"]
+    assert ("store_size" not in check_record(run, [sink]).get_failed_checks()) == has_state
+
+
 @pytest.mark.parametrize(
     ("key", "receive_time", "is_allowed"),
     [
