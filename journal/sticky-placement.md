@@ -60,7 +60,18 @@ Copies in memory were rejected for their RSS. A file that survives the process w
 
 ## Result
 
-RESULT
+`bench/run_recovery.py`, with five nodes of four threads, 2 million live events per second and MinIO in memory, on an idle machine with 32 AMD EPYC cores. Three alternating runs each, in seconds:
+
+| Million groups | Operation | Pause of 0.3.0 | Pause at `db65516a` |
+|---|---|---|---|
+| 36 | Kill | 0.8, 1.9, 1.6 | 0.7, 1.1, 1.0 |
+| 38 | Join | 0.6, 0.5, 0.7 | 0.2, 0.3, 0.2 |
+| 41 | SIGSTOP | 3.9, 3.8, 3.7 | 2.3, 3.5, 2.9 |
+| 43 | Join | 0.7, 1.0, 0.9 | 0.7, 0.1, 0.0 |
+| 45 | Leave | 0.1, 0.3, 0.2 | 0.2, 0.2, 0.1 |
+
+Only the first run of the new binary was checked: its 118,019 sampled rows equal those of one process without faults. A store in memory favours the release.
+A restored attempt first publishes the restored checkpoint, which can divide the gap of a planned change.
 
 ## Not built
 
