@@ -8,7 +8,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "runtime/exchange/lane_codec.h"
+#include "common/simd.h"
 
 namespace lockstep {
 namespace {
@@ -30,6 +30,14 @@ static_assert(kLanePadding <= Column::kPadding && kStringCopySize <= Column::kPa
 
 bool ShareBytes(const StringRef& left, const StringRef& right) {
   return !left.IsInline() && left.head() == right.head() && left.tail() == right.tail();
+}
+
+size_t SumSizes(std::span<const StringRef> strings) {
+  return RunVectorized([strings]() LOCKSTEP_INLINE {
+    size_t total_size = 0;
+    for (const StringRef& text : strings) total_size += static_cast<uint32_t>(text.head());
+    return total_size;
+  });
 }
 
 void WriteType(const DataType& type, ByteWriter& writer) {
@@ -222,8 +230,11 @@ size_t CountRowsWithinStringBytes(const Batch& batch, size_t begin, size_t max_b
     if (column->storage() == Storage::kString) columns.push_back(column->data<StringRef>());
   }
   if (batch.order.sort_keys) columns.push_back(batch.order.sort_keys->data<StringRef>());
+  size_t total_size = 0;
+  for (const StringRef* strings : columns) total_size += SumSizes({strings + begin, strings + batch.row_count});
+  if (total_size <= max_bytes) return batch.row_count - begin;
   size_t byte_count = 0;
-  for (size_t row = begin; row < batch.row_count && !columns.empty(); ++row) {
+  for (size_t row = begin; row < batch.row_count; ++row) {
     for (const StringRef* strings : columns) {
       const bool is_shared = strings[row].size() > kMaxCopiedStringSize && (row - begin) % max_share_count != 0 &&
                              ShareBytes(strings[row], strings[row - 1]);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/simd.h"
 #include "runtime/exchange/batch_order.h"
 
 namespace lockstep {
@@ -16,8 +17,10 @@ ColumnPtr MakeRunColumn(std::span<const OrderRun> runs, size_t row_count, int64_
     return previous_column;
   }
   auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, row_count);
-  int64_t* values = column->mutable_data<int64_t>();
-  for (const OrderRun& run : runs) values = std::fill_n(values, run.row_count, run.*member);
+  RunVectorized([&]() LOCKSTEP_INLINE {
+    int64_t* values = column->mutable_data<int64_t>();
+    for (const OrderRun& run : runs) values = std::fill_n(values, run.row_count, run.*member);
+  });
   return column;
 }
 
