@@ -166,7 +166,7 @@ void Router::SendToOperator(const DataflowGraph::Consumer& consumer, const Batch
   if (hop.target_nodes.size() == 1) {
     SendWholeBatch(get_target(0), batch);
   } else if (is_keyed) {
-    const RunBatch run_batch = ExtractRuns(consumer, batch, hop.target_nodes.size());
+    const RunBatch run_batch = ExtractRuns(consumer, batch);
     PartitionRows(batch, input.key_columns, hop.target_ranges, context_.sizes.batch_row_count,
                   [&](size_t index, std::span<const uint32_t> rows) { SendRows(get_target(index), run_batch, rows); });
   } else if (layout.ring) {
@@ -183,20 +183,20 @@ void Router::SendToOperator(const DataflowGraph::Consumer& consumer, const Batch
   }
 }
 
-Router::RunBatch Router::ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch,
-                                     size_t target_count) const {
+Router::RunBatch Router::ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch) const {
   RunBatch result{batch};
   if (batch.order.step_numbers && graph_.GetInput(consumer).is_ordered &&
       graph_.GetLayout(consumer.step_index).depth == 1) {
+    result.rows_without_run_columns = batch;
     result.runs =
-        ExtractOrderRuns(result.rows, batch.row_count / (target_count * context_.sizes.min_run_row_count) + 1);
+        ExtractOrderRuns(result.rows_without_run_columns, batch.row_count / context_.sizes.min_run_row_count + 1);
   }
   return result;
 }
 
 void Router::SendWholeBatch(const Target& target, const Batch& batch) {
   if (target.node_index == context_.topology.node_index) return KeepBatch(target, batch);
-  const RunBatch run_batch = ExtractRuns(target.consumer, batch, 1);
+  const RunBatch run_batch = ExtractRuns(target.consumer, batch);
   std::vector<uint32_t> rows;
   for (size_t begin = 0; begin < batch.row_count; begin += rows.size()) {
     rows.resize(std::min(context_.sizes.batch_row_count, batch.row_count - begin));
@@ -205,11 +205,15 @@ void Router::SendWholeBatch(const Target& target, const Batch& batch) {
   }
 }
 
-// The rows for another node are encoded straight from `batch`.
-void Router::SendRows(const Target& target, const RunBatch& batch, std::span<const uint32_t> rows) {
-  std::vector<OrderRun> runs = SelectOrderRuns(batch.runs, rows);
+// The rows for another node are encoded straight from `source`. Each target gets runs if its own are long, as those of
+// a hot key's owner are even in a large cluster.
+void Router::SendRows(const Target& target, const RunBatch& source, std::span<const uint32_t> rows) {
+  const bool uses_runs =
+      !source.runs.empty() && source.runs.size() <= rows.size() / context_.sizes.min_run_row_count + 1;
+  const Batch& batch = uses_runs ? source.rows_without_run_columns : source.rows;
+  std::vector<OrderRun> runs = uses_runs ? SelectOrderRuns(source.runs, rows) : std::vector<OrderRun>();
   if (target.node_index == context_.topology.node_index) {
-    return KeepBatch(target, TakeRows(batch.rows, rows), std::move(runs));
+    return KeepBatch(target, TakeRows(batch, rows), std::move(runs));
   }
   const ExchangeSizes& sizes = context_.sizes;
   std::vector<std::string>& payloads = output_.frame_payloads[target.node_index];
@@ -222,10 +226,10 @@ void Router::SendRows(const Target& target, const RunBatch& batch, std::span<con
     payload.reserve(sizes.max_frame_bytes * 4 / 3);
   }
   const size_t old_size = payload.size();
-  RoutedBatch::Encode(CreateHeader(target), batch.rows, rows, runs, payload);
+  RoutedBatch::Encode(CreateHeader(target), batch, rows, runs, payload);
   encoded_bytes_ += payload.size() - old_size;
   if (payload.size() > kMaxPayloadBytes) {
-    ThrowRowError(batch.rows, rows.front(),
+    ThrowRowError(batch, rows.front(),
                   fmt::format("a row of {} bytes exceeds the limit of {} bytes for a row that is sent to another node",
                               payload.size() - old_size, kMaxPayloadBytes));
   }

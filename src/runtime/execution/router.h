@@ -107,10 +107,10 @@ class Router {
     KeyGroupRange key_groups;
   };
 
-  // If there are `runs`, `rows` lacks the order columns that they stand for.
   struct RunBatch {
-    Batch rows;
-    std::vector<OrderRun> runs;
+    const Batch& rows;
+    Batch rows_without_run_columns;
+    std::vector<OrderRun> runs;  // Empty if the rows have none, or only short ones.
   };
 
   // Deferring rows saves memory only if their encoded form is the larger one.
@@ -125,7 +125,7 @@ class Router {
   bool ShouldSpillRows() const { return state_.computed_bytes > context_.limits.computed_bytes; }
   void EncodeForSink(int query_index, const Batch& rows);
   void SendToOperator(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index);
-  RunBatch ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t target_count) const;
+  RunBatch ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch) const;
   void SendWholeBatch(const Target& target, const Batch& batch);
   void SendRows(const Target& target, const RunBatch& batch, std::span<const uint32_t> rows);
   void KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> runs = {});
