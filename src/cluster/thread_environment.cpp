@@ -28,6 +28,9 @@ constexpr size_t kMaxBlockingThreadCount = 2048;
 // Longer than a measurement of the speed, which additional threads would distort.
 constexpr Duration kOverdueTaskDuration = std::chrono::milliseconds(400);
 constexpr Duration kOverdueCheckInterval = std::chrono::milliseconds(250);
+// The traffic of so few workers takes a small part of one thread, and passing each message to another thread costs a
+// tenth of a large cluster's CPU time (journal/exchange-costs.md).
+constexpr size_t kMaxWorkersWithoutNetworkThread = 2;
 
 // Runs tasks in order of posting. It starts a thread whenever a task would otherwise wait.
 class ThreadPool {
@@ -191,13 +194,18 @@ ThreadEnvironment& ThreadEnvironment::Create(int compute_thread_count, Task afte
 
 asio::io_context& ThreadEnvironment::io_context() { return state_->io_context; }
 
-asio::io_context& ThreadEnvironment::network_context() { return state_->network_context; }
+asio::io_context& ThreadEnvironment::network_context() {
+  const bool has_network_thread = state_->compute_pool.max_thread_count() > kMaxWorkersWithoutNetworkThread;
+  return has_network_thread ? state_->network_context : state_->io_context;
+}
 
 void ThreadEnvironment::RunEventLoop() {
   const auto run_context = [](asio::io_context& context) {
     const auto work_guard = asio::make_work_guard(context);
     context.run();
   };
+  ScheduleOverdueCheck();
+  if (&network_context() == &io_context()) return run_context(io_context());
   std::thread network_thread([&] {
     pthread_setname_np(pthread_self(), "network");
     run_context(state_->network_context);
@@ -207,7 +215,6 @@ void ThreadEnvironment::RunEventLoop() {
     asio::post(state_->network_context, [this] { state_->network_context.stop(); });
     network_thread.join();
   };
-  ScheduleOverdueCheck();
   run_context(state_->io_context);
 }
 
@@ -218,7 +225,10 @@ void ThreadEnvironment::ScheduleOverdueCheck() {
   });
 }
 
-void ThreadEnvironment::StopEventLoop() { state_->io_context.stop(); }
+// A message that waits for the completion handler of an earlier write still reaches its socket.
+void ThreadEnvironment::StopEventLoop() {
+  asio::post(io_context(), [this] { io_context().stop(); });
+}
 
 Duration ThreadEnvironment::GetMonotonicTime() const { return std::chrono::steady_clock::now().time_since_epoch(); }
 

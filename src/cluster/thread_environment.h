@@ -18,7 +18,7 @@ class ThreadEnvironment final : public Environment {
   static ThreadEnvironment& Create(int compute_thread_count, Task after_blocking_task);
 
   asio::io_context& io_context();
-  asio::io_context& network_context();
+  asio::io_context& network_context();  // With one or two workers, the event thread is also the network thread.
 
   // Makes the calling thread the event thread, and runs the network thread, until StopEventLoop.
   void RunEventLoop();
