@@ -47,6 +47,11 @@ void SocketStream::Handshake(asio::ssl::stream_base::handshake_type role, Handle
   // Control messages can overtake only the frames that the kernel does not have yet. A failure only delays them.
   setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(kMaxUnsentSize));
   std::error_code error;
+  // Loopback has no congestion, and a default such as BBR would spend timer interrupts on pacing it.
+  if (socket_.remote_endpoint(error).address().is_loopback()) {
+    constexpr char kAlgorithm[] = "reno";
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm, sizeof(kAlgorithm));
+  }
   if (socket_.set_option(asio::ip::tcp::no_delay(true), error) ||
       socket_.set_option(asio::socket_base::keep_alive(true), error) || !tls_stream_) {
     return handler(error);
