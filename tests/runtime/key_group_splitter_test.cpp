@@ -38,5 +38,28 @@ TEST(KeyGroupSplitterTest, GivesEachRangeItsRowsInOrder) {
   }
 }
 
+TEST(KeyGroupSplitterTest, GivesEachTargetTheRowsOfAllItsRangesInOneCall) {
+  constexpr size_t kTargetCount = 3;
+  std::vector<int64_t> keys(1001);
+  std::iota(keys.begin(), keys.end(), 0);
+  const Batch batch{keys.size(), {MakeBigIntColumn(keys)}};
+  for (const size_t range_count : {4, 300}) {
+    const std::vector<KeyGroupRange> ranges = DivideKeyGroups({}, range_count);
+    std::vector<uint16_t> target_indexes(range_count);
+    for (size_t index = 0; index < range_count; ++index) target_indexes[index] = (index + 1) % kTargetCount;
+    std::vector<std::vector<uint32_t>> expected_rows(kTargetCount);
+    PartitionRows(batch, std::array{0}, ranges, keys.size(), [&](size_t index, std::span<const uint32_t> rows) {
+      std::ranges::copy(rows, std::back_inserter(expected_rows[target_indexes[index]]));
+    });
+    for (std::vector<uint32_t>& rows : expected_rows) std::ranges::sort(rows);
+    std::vector<std::vector<uint32_t>> actual_rows(kTargetCount);
+    const auto assign_rows = [&](size_t index, std::span<const uint32_t> rows) {
+      actual_rows.at(index).assign(rows.begin(), rows.end());
+    };
+    PartitionRows(batch, std::array{0}, ranges, keys.size(), assign_rows, target_indexes);
+    EXPECT_EQ(actual_rows, expected_rows) << range_count << " ranges";
+  }
+}
+
 }  // namespace
 }  // namespace lockstep

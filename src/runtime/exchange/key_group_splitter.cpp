@@ -62,9 +62,9 @@ void PartitionBySelection(const uint16_t* key_groups, size_t begin, size_t end, 
   LOCKSTEP_CHECK(total_count == end - begin, "only {} of {} rows are in the key groups", total_count, end - begin);
 }
 
-// Replaces each key group with the index of its range.
+// Replaces each key group with the index of its range, or with that range's element of `target_indexes`.
 void PartitionBySorting(uint16_t* key_groups, size_t begin, size_t end, std::span<const KeyGroupRange> ranges,
-                        uint32_t* rows, ConsumeRows consume) {
+                        std::span<const uint16_t> target_indexes, uint32_t* rows, ConsumeRows consume) {
   // A binary search over a power of two needs no branch.
   std::vector<uint32_t> range_begins(std::bit_ceil(ranges.size()), kKeyGroupCount);
   std::ranges::transform(ranges, range_begins.begin(), &KeyGroupRange::begin);
@@ -74,8 +74,8 @@ void PartitionBySorting(uint16_t* key_groups, size_t begin, size_t end, std::spa
     for (size_t step = range_begins.size() / 2; step != 0; step /= 2) {
       index += step & -static_cast<size_t>(range_begins[index + step] <= key_group);
     }
-    key_group = index;
-    ++cursors[index];
+    key_group = target_indexes.empty() ? index : target_indexes[index];
+    ++cursors[key_group];
   }
   std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), uint32_t{0});
   for (size_t row = begin; row < end; ++row) rows[cursors[key_groups[row]]++] = row;
@@ -96,24 +96,25 @@ std::vector<KeyGroupRange> DivideKeyGroups(KeyGroupRange range, size_t count) {
 }
 
 void PartitionRows(const Batch& batch, std::span<const int> key_columns, std::span<const KeyGroupRange> ranges,
-                   size_t part_row_count, ConsumeRows consume) {
+                   size_t part_row_count, ConsumeRows consume, std::span<const uint16_t> target_indexes) {
   if (batch.row_count == 0) return;
+  const size_t target_count = target_indexes.empty() ? ranges.size() : std::ranges::max(target_indexes) + 1;
   if (key_columns.empty()) {
     std::vector<uint32_t> all_rows(batch.row_count);
     std::iota(all_rows.begin(), all_rows.end(), 0);
-    for (size_t index = 0; index < ranges.size(); ++index) consume(index, all_rows);
+    for (size_t index = 0; index < target_count; ++index) consume(index, all_rows);
     return;
   }
   std::vector<uint16_t> key_groups = ComputeKeyGroups(batch, key_columns);
   // The parts are equal, so that the last one is not tiny.
-  const size_t part_count = std::max<size_t>(batch.row_count / (part_row_count * ranges.size()), 1);
+  const size_t part_count = std::max<size_t>(batch.row_count / (part_row_count * target_count), 1);
   const size_t stride = (batch.row_count + part_count - 1) / part_count;
   const auto rows = std::make_unique_for_overwrite<uint32_t[]>(stride + kIndexGroupSize);
   for (size_t begin = 0; begin < batch.row_count; begin += stride) {
     const size_t end = std::min(begin + stride, batch.row_count);
-    ranges.size() <= kMaxSelectionPassCount
+    target_indexes.empty() && ranges.size() <= kMaxSelectionPassCount
         ? PartitionBySelection(key_groups.data(), begin, end, ranges, rows.get(), consume)
-        : PartitionBySorting(key_groups.data(), begin, end, ranges, rows.get(), consume);
+        : PartitionBySorting(key_groups.data(), begin, end, ranges, target_indexes, rows.get(), consume);
   }
 }
 

@@ -16,10 +16,12 @@ std::vector<KeyGroupRange> DivideKeyGroups(KeyGroupRange range, size_t count);
 
 // Calls `consume` with the ascending rows of `batch` in each of the consecutive `ranges`, unless there are none. Every
 // row must belong to one of them. It takes `part_row_count` rows for each range at a time, so that all calls for a part
-// of the batch find that part in the cache.
+// of the batch find that part in the cache. If each range has one of `target_indexes`, which count from 0, `consume`
+// gets that index instead, with the rows of all its ranges.
 void PartitionRows(const Batch& batch, std::span<const int> key_columns, std::span<const KeyGroupRange> ranges,
                    size_t part_row_count,
-                   absl::FunctionRef<void(size_t range_index, std::span<const uint32_t> rows)> consume);
+                   absl::FunctionRef<void(size_t range_index, std::span<const uint32_t> rows)> consume,
+                   std::span<const uint16_t> target_indexes = {});
 
 // Returns the rows of each of the consecutive `ranges`, in their order. Every row must belong to one of them.
 std::vector<Batch> SplitByKeyGroup(const Batch& batch, std::span<const int> key_columns,

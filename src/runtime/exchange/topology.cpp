@@ -40,6 +40,9 @@ Topology::Topology(const KeyGroupMap& key_groups, int node_index, int grid_min_n
     }
     for (const auto& [range, owner] : key_groups.entries())
       AddTarget(hop.peer_nodes[groups.FindGroup(owner)], range, hop);
+    if (hop.target_nodes.size() > hop.peer_nodes.size()) {
+      for (const int node : hop.target_nodes) hop.peer_indexes.push_back(groups.FindGroup(node));
+    }
   }
 
   Hop& hop = hops.emplace_back();

@@ -17,6 +17,8 @@ struct Topology {
     std::vector<KeyGroupRange> target_ranges;
     std::vector<int> peer_nodes;  // The distinct target nodes, ascending. They include this node.
     int sender_count = 0;         // The other nodes that send to this one.
+    // For the first of two hops, if a peer has several ranges: the index in `peer_nodes` of each target.
+    std::vector<uint16_t> peer_indexes;
   };
 
   static constexpr size_t kMaxHopCount = 2;

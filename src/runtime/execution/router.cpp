@@ -167,8 +167,13 @@ void Router::SendToOperator(const DataflowGraph::Consumer& consumer, const Batch
     SendWholeBatch(get_target(0), batch);
   } else if (is_keyed) {
     const RunBatch run_batch = ExtractRuns(consumer, batch);
-    PartitionRows(batch, input.key_columns, hop.target_ranges, context_.sizes.batch_row_count,
-                  [&](size_t index, std::span<const uint32_t> rows) { SendRows(get_target(index), run_batch, rows); });
+    // A relay divides the rows again, so it gets those of all its ranges in one batch.
+    const auto send_rows = [&](size_t index, std::span<const uint32_t> rows) {
+      SendRows(hop.peer_indexes.empty() ? get_target(index) : Target{consumer, hop_index, hop.peer_nodes[index]},
+               run_batch, rows);
+    };
+    PartitionRows(batch, input.key_columns, hop.target_ranges, context_.sizes.batch_row_count, send_rows,
+                  hop.peer_indexes);
   } else if (layout.ring) {
     const std::vector<Batch> parts =
         layout.ring->SplitRows(batch, context_.spans.at(layout.producer_indexes.front()), hop.target_ranges);
