@@ -27,6 +27,9 @@ queries, and threads in proportion to its size.
 The same 30 million events now take 290 CPU-s and 33 s on a 32-core machine with a load of 37. A third of that was one shard
 with a hot bidder. Leaving hot keys out would be faster, but they are the ones that reach the rare code.
 
+On an idle machine, six live runs of 42 million events at 2 million per second all passed, three of them of release 0.3.0. Each compared 1.78 million rows
+and 17,700 keys, and took 65 to 91 s in all, of which the job ran for 38.
+
 ## Wrong guess
 
 The first conversion of `idle` and `active` gave them the last step index of their tick. The step then ended twice, first without the
