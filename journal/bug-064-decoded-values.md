@@ -67,7 +67,7 @@ Below state, a check moves down to the scan, where a checked function of an UNNE
 The 425 include functions that the known issue had not named: REPLACE, TRANSLATE and SPLIT_INDEX below state, HASH_CODE, ARRAY_CONTAINS and the JSON constructors.
 
 Wrong guesses of the first version: that RIGHT always reads bytes; that SPLIT, TRIM and POSITION read Java strings; and that results may be compared after replacing the surrogate, although a JSON sink
-writes its escape. The second version had four more faults.
+writes its escape. The second version had five more faults.
 
 | Fault | Found by | Fix |
 |---|---|---|
@@ -75,6 +75,7 @@ writes its escape. The second version had four more faults.
 | A one-instance subtree saves its queued scan rows. Those of release 0.3.0 lack the marked column, so the resume crashed. The earlier checks added the same column. | Killing the release in a job with a check, and resuming it; no test did that | The missing column is filled from the one that it repeats. The fixture is `release-0.3.0-pending-reference-rows`. |
 | It failed three recorded cases whose rows were right: an element of SPLIT or of a MAP is compared as bytes above the UNNEST too, and a projection that its marked copy has replaced was still checked. | `test_cases.py`, which had not been run | `IsComputedFromBytes`, `FindUnusedInputs` |
 | A cast to CHAR(n) keeps a surrogate only in a string of exactly n characters. The first fix measured the padded string, and made 30 results silently different. | The same test; then the probe | It measures the string before the padding. |
+| The internal call that an UNNEST of rows adds was unlisted, so a plain copy of such a field failed the job at a truncated emoji. | A benchmark, in which that check tripled the CPU time | The call copies marked strings. Of 1,044 further results from Flink, none differs silently. |
 
 The final probe has 108 expressions, and UNNEST of a decoded array, of SPLIT, of `ARRAY[]` and of a MAP. Of 8,988 results, 7,674 equal Flink's, 1,146 fail the job, 168 are refused, and none differs silently.
 

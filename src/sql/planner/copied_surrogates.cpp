@@ -14,8 +14,9 @@ namespace {
 bool IsCopiedArgument(const Expression& call, size_t index) {
   static const std::set<std::string_view> kCopiesAll = {"CASE", "COALESCE", "IFNULL", "ROW", "||", "GREATEST", "LEAST"};
   static const std::set<std::string_view> kCopiesFirst = {
-      "FIELD",   "ITEM",   "$ENFORCE_NOT_NULL", "LOWER",       "UPPER",     "INITCAP",      "LPAD", "RPAD",
-      "OVERLAY", "REPEAT", "REPLACE",           "SPLIT_INDEX", "TRANSLATE", "$CAST_VARCHAR"};
+      "FIELD",        "ITEM", "$ENFORCE_NOT_NULL", "$SKIP_NULL_ROWS", "LOWER",   "UPPER",       "INITCAP",
+      "LPAD",         "RPAD", "OVERLAY",           "REPEAT",          "REPLACE", "SPLIT_INDEX", "TRANSLATE",
+      "$CAST_VARCHAR"};
   return kCopiesAll.contains(call.function_name) || (index == 0 && kCopiesFirst.contains(call.function_name));
 }
 

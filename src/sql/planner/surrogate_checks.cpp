@@ -65,16 +65,28 @@ ExpressionPtr LabelByteColumns(const ExpressionPtr& value, const LogicalNode& in
 
 // False only if `call` is known to treat a surrogate of its arguments like a '?'.
 bool MayDistinguishSurrogate(const Expression& call) {
-  static const std::set<std::string_view> kIgnoresContent = {"$CAST_VARCHAR", "$ENFORCE_NOT_NULL",
-                                                             "$FIT_LENGTHS",  "$REQUIRE_NO_SURROGATE",
-                                                             "CARDINALITY",   "CASE",
-                                                             "CAST",          "CHARACTER_LENGTH",
-                                                             "CHAR_LENGTH",   "COALESCE",
-                                                             "FIELD",         "IFNULL",
-                                                             "IS NOT NULL",   "IS NULL",
-                                                             "LOWER",         "MAP_KEYS",
-                                                             "MAP_VALUES",    "ROW",
-                                                             "TRY_CAST",      "UPPER"};
+  static const std::set<std::string_view> kIgnoresContent = {"$CAST_VARCHAR",
+                                                             "$ORDINALS",
+                                                             "$SKIP_NULL_ROWS",
+                                                             "$ENFORCE_NOT_NULL",
+                                                             "$FIT_LENGTHS",
+                                                             "$REQUIRE_NO_SURROGATE",
+                                                             "CARDINALITY",
+                                                             "CASE",
+                                                             "CAST",
+                                                             "CHARACTER_LENGTH",
+                                                             "CHAR_LENGTH",
+                                                             "COALESCE",
+                                                             "FIELD",
+                                                             "IFNULL",
+                                                             "IS NOT NULL",
+                                                             "IS NULL",
+                                                             "LOWER",
+                                                             "MAP_KEYS",
+                                                             "MAP_VALUES",
+                                                             "ROW",
+                                                             "TRY_CAST",
+                                                             "UPPER"};
   // These depend only on the characters that their other arguments have.
   static const std::set<std::string_view> kSearches = {"INITCAP", "IS_ALPHA",     "IS_DIGIT", "ITEM", "LIKE",
                                                        "LPAD",    "OVERLAY",      "REPLACE",  "RPAD", "SPLIT_INDEX",

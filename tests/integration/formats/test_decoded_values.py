@@ -143,6 +143,14 @@ def test_a_nested_number_with_the_bytes_of_a_surrogate_passes_the_check(tmp_path
     assert read_file_ids(tmp_path) == [0, 1]
 
 
+def test_unnest_of_rows_copies_an_unpaired_surrogate(tmp_path):
+    write_partitions(tmp_path / "input", [[r'{"items":[{"title":"a\ud83d","id":1}]}']])
+    query = "SELECT title FROM events CROSS JOIN UNNEST(items) AS u (title, id)"
+    write_job(tmp_path, FILE_SOURCE, FILE_SINK, "items ARRAY<ROW<title STRING, id INT>>", "title STRING", query)
+    run_job(tmp_path)
+    assert read_file_rows(tmp_path) == [{"title": "a\ud83d"}]
+
+
 def test_a_field_name_with_an_invalid_byte_is_audited(tmp_path):
     (tmp_path / "input").mkdir()
     (tmp_path / "input" / "part-0").write_bytes(b'{"id":1}\n{"\xffid":2}\n')
