@@ -131,8 +131,9 @@ class LifecycleSequence:
             if has_stopped_cleanly and "stop it first" in log:
                 raise ViolationError("edit refused after a clean stop", log[-500:])
             return self._resume_job()
-        # The name of a sink that was added with a hint ends with a digest.
-        if edit.restarted_table and not re.search(f"'{edit.restarted_table}(_[0-9a-f]+)*' is (?!unchanged)", log):
+        # A sink's name can end with the digest of its hint, and with its table id if an earlier table has that name.
+        announcement_pattern = rf"'{edit.restarted_table}(_[0-9a-f]{{16}})?(_\d+)*' is (?!unchanged)"
+        if edit.restarted_table and not re.search(announcement_pattern, log):
             raise ViolationError("unannounced change", f"{edit.kind} of {edit.restarted_table}")
         for destination in previous_job.get_destinations() - edit.job.get_destinations():
             if path := next((self._directory / destination.name).glob("_pending/**/part-*"), None):
