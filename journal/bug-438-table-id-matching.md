@@ -23,3 +23,11 @@ Two places decided which table is which: the id assignment, which parsed compile
 - A sink's location and queries count before its name.
 
 A hint that changes for all queries of a table then needs no code of its own. A NOT NULL check has the sink's name as a literal, so `ReplaceTables` rewrites that.
+
+## Bug 448
+
+A query read a table and a hinted copy of it on the same topic, and one edit changed the harmless hints of both. Neither kept its hint, and both fed that
+query's sink, so they were paired in the order of their declarations. A hint declares its table where it first appears, so that order could be the reverse.
+The job was then refused as changed, or its queries were replaced. No row was wrong. Of 24 random sequences of edits, 2 had a refusal of this kind.
+
+Tables that feed exactly the same sinks are now paired before those that only share one. Two copies that feed the same sinks still follow their order.

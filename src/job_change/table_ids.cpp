@@ -71,6 +71,7 @@ constexpr auto kSameDeclaredName = HasEqual<&TableDefinition::declared_name>;
 constexpr auto kSameHint = HasEqual<&TableDefinition::hint_suffix>;
 constexpr auto kSameFixedOptions = HasEqual<&TableTraits::fixed_option_hashes>;
 constexpr auto kSameWriters = HasEqual<&TableTraits::writer_state_fingerprints>;
+constexpr auto kSameSinkLocations = HasEqual<&TableTraits::reader_sink_locations>;
 constexpr auto kCommonReader = SharesElement<&TableTraits::reader_digests>;
 constexpr auto kCommonSinkName = SharesElement<&TableTraits::reader_sink_names>;
 constexpr auto kCommonSinkLocation = SharesElement<&TableTraits::reader_sink_locations>;
@@ -139,6 +140,7 @@ class TableIdAssigner {
       MatchTables(HasSameLocation, kSameDeclaredName, kSameFixedOptions, conditions...);
     };
     match_sources(kCommonSinkLocation, kCommonReader);
+    match_sources(kSameSinkLocations, kCommonSinkName);
     match_sources(kCommonSinkLocation, kCommonSinkName);
     match_sources(kCommonSinkLocation);
     match_sources(kCommonSinkName);

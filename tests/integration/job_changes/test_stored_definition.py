@@ -118,3 +118,18 @@ def test_swapped_sources_keep_their_order_of_ties_in_the_job_and_in_its_backfill
     assert read_totals(tmp_path / "backfill", "prices") == expected_prices
     run_until_window(tmp_path / "new-job", swapped_sql, "prices", 30)
     assert read_totals(tmp_path / "new-job", "prices") == dict.fromkeys(expected_prices, 2)
+
+
+def test_two_copies_of_a_table_with_a_common_query_change_their_hints_at_once(kafka, driver, tmp_path):
+    """The edit reverses the order in which the copies are declared."""
+    topic = EventTopic(kafka, driver)
+    tables = topic.declare_table() + declare_sink("single") + declare_sink("doubled")
+    copies = [f"events /*+ OPTIONS('properties.client.id' = '{name}') */" for name in "xyz"]
+    for left, right, seconds in [("events", copies[0], range(15)), (copies[1], copies[2], range(15, 25))]:
+        view = f"CREATE VIEW both_copies AS SELECT * FROM {left} UNION ALL SELECT * FROM {right};"
+        sql = tables + format_insert("single", right) + view + format_insert("doubled", "both_copies")
+        topic.produce_seconds(seconds)
+        run_until_window(tmp_path, sql, "doubled", seconds.stop - 15)
+    assert read_totals(tmp_path, "single") == {0: 10, 10: 10}
+    assert read_totals(tmp_path, "doubled") == {0: 20, 10: 20}
+    verify_job(tmp_path)
