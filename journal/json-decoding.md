@@ -143,6 +143,14 @@ Two builds ran at the same time on one core of a busy Zen 5, limited to each ins
 | No shift for the sign if no lane has one | 43.0 to 41.1 | | Kept |
 | Compare literals of up to 16 bytes with 16-byte loads | 56.5 to 56.7 | | Rejected |
 
+## Strings in lanes
+
+Short strings and booleans are 14 of JSON's 67 ns in the main job. `experiments/data_path/json_string_lanes.patch` reads them in the lane parser. In one profile each of `format_benchmark` on a loaded
+machine, the samples of all strings and booleans, relative to those of the unchanged integers, went from 1.38 to about 1.1 with AVX-512, but from 0.58 to over 0.8 with AVX2. That is about 3 ns gained on one
+processor and more lost on the other, so it was rejected. The transposition into words costs most of what the lanes save; keeping each string in its own 16 bytes was not tried.
+
+The disassembly of `StoreStrings` shows that its byte stores make it reload the lambda's captures. `__restrict` on the argument of `RunWithAvx512` was tried only together with that patch: JSON went from 63 to 61 of 700 ns.
+
 ## Headroom
 
 AVX2 extracts delimiters one at a time.

@@ -131,3 +131,18 @@ Rejected on paper, from the table above:
 - **One lookup for both ordered aggregates by bidder** saves 2 ns, because their records stay apart.
 - **Rolling (bidder, channel) up to bidder** needs slices of 1 s, whose groups cost what the lookup did. Keeping only the 1 s counts apart would save about 6 ns for 30 MB.
 - **Direct indexing** needs dense keys, and these are 40-bit identifiers.
+
+## Fewer lookups by bidder
+
+On 3 nodes at a million events per second, on a loaded machine, lookups are 77 of 693 ns: 26 for keys of one word, 20 for two words, 14 for UUIDs and 11 for encoding. Accumulators are 37.
+
+`experiments/data_path/short_slice_combiners.patch` builds the roll-up that was estimated above at 6 ns. The counts with slices of 1 s get their own combiner, and the other aggregates by bidder roll up from
+(bidder, channel). Beside the old binary, in one run, lookups took 83 ns against 82, accumulators 36 against 36, and the job 737 against 732. It was rejected. The number of lookups stays the same, and the
+wide records move to the table with more groups.
+
+Not built, with the most that each could save in that profile:
+
+| Design | Bound, ns per event | Note |
+|---|---|---|
+| Dictionary codes from the decoder | About 8, plus narrower copies | Encoding short strings is 4, and comparing them with constants 4. `KeyCodec` already makes one word of each, so the probe's gain of 13 is mostly taken. |
+| Every aggregate by bidder in one record on the owner | Not separated; all tables of one and two words cost 46 | The only design that removes cache misses. It sends more columns for each row, and a hot key's rows all go to one node. Measure it on 3 and on 100 nodes. |

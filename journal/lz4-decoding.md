@@ -78,3 +78,23 @@ All of it together, with the other commits between the two builds, took a backlo
 - **Without branches, LZ4 is no faster.** The dependency from one token to the next grows from 7 to about 11 cycles, which costs what the
   mispredictions did. The table takes the arithmetic off that chain.
 - **Decoding each batch at once, from the L1 or L2 cache, loses.** A chunk has a fixed cost of about 20 microseconds.
+
+## Copy lists
+
+Of a Vireo record's 18.2 sequences, 8.6 have no literals and only 1.3 have a match of over 32 bytes, yet each costs three stores. `experiments/data_path/lz4_copy_lists.patch` finds the tokens of 64 bytes by pointer
+doubling, gives each sequence four byte lanes, and compresses the nonempty lanes into a list of copies. That halves the stores, and the copying loop has no branch.
+
+`lz4_benchmark` on a loaded machine, as a ratio to the table decoder in the same process:
+
+| Variant | Vireo | CSV trades | `nested` | Nexmark | Vireo in frames of 2 KB |
+|---|---|---|---|---|---|
+| One loop for each 64 bytes | 0.96 | 0.92 | 0.91 | 1.12 | 1.20 |
+| Four passes over 1 KB | 0.88 | 0.91 | 0.97 | 1.09 | 1.11 |
+| The same, leaving small blocks and those with long sequences to the table | 0.92 to 0.95 | 0.86 | 1.00 | 1.04 | Not used |
+
+Beside the old binary in the live job, scaled to 700 ns per event, LZ4 went from 76 to 65 with the second variant, and from 74 and 72 to 66 with the third. Copying is 28% of the new decoder, or about
+19 ns, which is its roofline; building the list is the rest. Prefetching the output and segments of 512 or 2,048 bytes gained nothing.
+
+It was rejected: 1.2% of the job, on one instruction set, does not repay a second decoder of 300 lines of intrinsics. It agreed with liblz4 on 20,000 inputs and 450,000 damaged frames under AddressSanitizer.
+
+Wrong guesses: that mispredictions cost the table decoder much (it is only 9% faster on one frame repeated), and that the first variant was limited only by its dependency chain.
