@@ -50,3 +50,20 @@ the rule of `upsert-kafka` that the key must identify a window. `verify` release
 
 - That the server returns the text that it was given. It prints `1e+21`, keeps a `numeric`'s own scale, and rounds half a unit of a timestamp away from the year 2000. Both sides of a comparison are now decoded and encoded again.
 - That libpq gives the SQLSTATE of a refused login. Only the verbose message has it, and verbosity can be set only on a nonblocking connection.
+
+## Bugs that independent tests found
+
+**Bug 444: two declarations of one table lost all rows of one.** A unit's key had `OutputUnit::writer_index`, which each node computes by counting its own units with that
+shard index. That is unique for files, where one node publishes a shard of all sinks. The writers of a sink with a PRIMARY KEY start at another node for each table, so two
+nodes both counted 0, and the second took the first one's entry as its own: 150 of 300 rows on 2 or 3 nodes, with exit status 0. The existing test shared a table only between
+two appending sinks. Counting over all nodes' units would need every part's index on every node. The key now has the table id, which no edit or placement changes.
+
+**Bug 442: an edit moved values into other columns.** Staged lines are positional, and the COPY statement names the current declaration's columns. After a failure with unpublished
+rows, swapping two BIGINT columns in the SQL wrote each into the other, and adding one left a job that could not publish. A new key would also divide a half-published unit into
+other parts. Avro's check of the file header is now that of `SinkProperties::staged_layout`. Storing the column names in each segment would permit such edits, but not a changed key.
+
+**Bug 443: the COPY parser converted a number to its DECIMAL without a trace.** In the source, an overflow was a NULL that `audit` did not count: the parser was written while bug 432 was
+fixed in the others. In `verify`, 1.254 in the table equalled an expected 1.25, and 99999999 an expected NULL. A comparison now keeps the text of such a row. Timestamps are still
+rounded, since the sink writes digits beyond the declared precision, as Flink does, and staged rows are read without the server.
+
+**Bug 449: an UNLOGGED table was accepted,** although crash recovery empties it while the marker stays. Making the markers unlogged too would only turn the loss into a failure, so the claim refuses it.

@@ -30,8 +30,8 @@ struct SinkProperties {
   bool needs_stored_progress = false;
   // SinkCommitter::FinalizeOutput needs an advancing watermark even from a query without state.
   bool needs_watermarks = false;
-  // Precedes the staged bytes in each published file. They are valid only after this header.
-  std::string file_header;
+  // Staged bytes can be published only by a sink with the same value, such as the header of its files.
+  std::string staged_layout;
   // If not empty, a new sink whose input does not end is refused with this message.
   std::string unbounded_input_error;
   // nullptr if the sink has no servers of its own.

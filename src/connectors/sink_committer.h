@@ -25,7 +25,8 @@ struct OutputUnit {
   uint64_t checkpoint_id = 0;
   // Each returns whole results of SinkEncoder::Encode, a few MiB at most. They block, and may be called again.
   std::vector<std::function<std::string()>> segment_loaders;
-  // Numbers the units of one checkpoint and shard if several tables have the same destination.
+  // Numbers the units of one checkpoint and shard if several tables have the same destination. It is unique only if
+  // none of them has a SinkPartitioner, because different nodes publish the shards of those.
   int writer_index = 0;
   std::optional<CommitReceipt> receipt;  // Without one, the publisher records the checkpoint itself.
   // Each row follows a varint, whose remainder by the partition count is its partition (see SinkPartitioner).

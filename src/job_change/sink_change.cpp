@@ -22,13 +22,13 @@ bool HasOnlyVisibleOutput(const proto::Manifest& manifest, const Table& sink) {
          std::ranges::all_of(manifest.pending(), [](const auto& checkpoint) { return checkpoint.parts().empty(); });
 }
 
-bool MayHaveOtherHeader(const proto::Manifest& manifest, const Table& saved, const Table& table,
-                        const std::string& header) {
+bool MayHaveOtherLayout(const proto::Manifest& manifest, const Table& saved, const Table& table,
+                        const std::string& staged_layout) {
   const auto& hashes = manifest.staged_header_hashes();
   const auto staged = std::ranges::find(hashes, saved.table_index(), &proto::TableHash::table_index);
-  if (staged != hashes.end()) return staged->hash() != ComputeChecksum(header);
+  if (staged != hashes.end()) return staged->hash() != ComputeChecksum(staged_layout);
   // Release 0.2.0 stored no hash. The sink itself detects another codec, by the sync marker of the staged blocks.
-  return !header.empty() && !ListTableChanges(saved, table).empty();
+  return !staged_layout.empty() && !ListTableChanges(saved, table).empty();
 }
 
 // Throws PlanError unless the job leaves the destination of the sink `saved` and consents to the loss of its output.
@@ -86,7 +86,7 @@ void RecordFileHeaders(const PhysicalPlan& plan, proto::JobSpec& spec) {
   for (const auto& [table_index, sink] : plan.connectors.sinks) {
     proto::TableHash& entry = *spec.add_file_header_hashes();
     entry.set_table_index(table_index);
-    entry.set_hash(ComputeChecksum(sink->GetProperties().file_header));
+    entry.set_hash(ComputeChecksum(sink->GetProperties().staged_layout));
   }
 }
 
@@ -126,12 +126,13 @@ std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const pro
       skipped_sink_indexes.push_back(saved.table_index());
       continue;
     }
-    if (MayHaveOtherHeader(manifest, saved, *kept,
-                           plan.connectors.sinks.at(kept->table_index())->GetProperties().file_header)) {
+    if (MayHaveOtherLayout(manifest, saved, *kept,
+                           plan.connectors.sinks.at(kept->table_index())->GetProperties().staged_layout)) {
       throw PlanError(plan.logical_plan.tables[kept->table_index()]->location,
-                      "table '{}' may have unpublished output, so the columns and format options in the header of its "
-                      "files cannot change; resume the job with the earlier ones and stop it first. If the destination "
-                      "is lost or refuses the job, also give the table a new 'path'",
+                      "table '{}' may have unpublished output, so its columns, its primary key and the format options "
+                      "in the header of its files cannot change; resume the job with the earlier ones and stop it "
+                      "first. If the destination is lost or refuses the job, also give the table a new 'path' or "
+                      "'table-name'",
                       saved.name());
     }
   }

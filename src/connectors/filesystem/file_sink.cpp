@@ -152,7 +152,7 @@ std::shared_ptr<const Sink> AssembleFileSink(FileSinkOptions sink_options,
   const std::optional<PartitionCommitPolicy>& policy = options->commit_policy;
   SinkProperties properties{.records_checkpoints = true,
                             .needs_watermarks = policy && policy->extract_partition_time,
-                            .file_header = options->format->GetFileHeader(),
+                            .staged_layout = options->format->GetFileHeader(),
                             .server_monitor = volume_monitor};
   if (policy && !policy->has_explicit_timing) {
     properties.unbounded_input_error = fmt::format(

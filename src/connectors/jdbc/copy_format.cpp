@@ -142,6 +142,14 @@ std::optional<Timestamp> ParseDateTime(std::string_view text) {
   return time;
 }
 
+// Returns nothing if `type` would round the number, or cannot hold it.
+std::optional<Value> ParseExactDecimal(std::string_view text, const DataType& type) {
+  const size_t point_index = std::min(text.find('.'), text.size());
+  if (text.find_first_not_of('0', point_index + 1 + type.scale) != std::string_view::npos) return std::nullopt;
+  const std::optional<Value> value = ParseScalarText(text, type);
+  return value && !value->IsNull() ? value : std::nullopt;
+}
+
 class CopyParser final : public RecordParser {
  public:
   CopyParser(Schema schema, CopyPrecision precision, std::vector<bool> is_used)
@@ -158,7 +166,11 @@ class CopyParser final : public RecordParser {
       if (!is_used_[index] || text == kNullText) continue;
       const Field& field = schema_[index];
       std::optional<Value> value = ParseValue(text, field.type);
-      if (!value) throw MalformedError("column '{}': {}", field.name, DescribeInvalidValue(text, field.type));
+      if (!value || value->IsNull()) {
+        const std::string reason = fmt::format("column '{}': {}", field.name, DescribeInvalidValue(text, field.type));
+        if (!value) throw MalformedError("{}", reason);
+        nulled_values().AddValues(1, reason);  // As in Flink, a number that exceeds its DECIMAL is NULL.
+      }
       row[index] = *std::move(value);
     }
     rows.push_back(std::move(row));
@@ -176,6 +188,7 @@ class CopyParser final : public RecordParser {
       const std::optional<int64_t> millis = ParseTimeOfDay(text.substr(0, text.find('.')), /*is_iso_8601=*/false);
       return millis ? std::optional(Value{*millis}) : std::nullopt;
     }
+    if (type.kind == kDecimal && precision_ == CopyPrecision::kDeclared) return ParseExactDecimal(text, type);
     if (type.IsNumeric()) return ParseScalarText(text, type);
     const std::optional<Timestamp> time = ParseDateTime(text);
     if (!time) return std::nullopt;

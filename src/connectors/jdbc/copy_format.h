@@ -8,7 +8,9 @@ namespace lockstep {
 
 enum class CopyPrecision {
   kMicroseconds,  // As Flink, which keeps the digits of a timestamp beyond its declared precision.
-  kDeclared,      // The decoder rounds a timestamp as a PostgreSQL column of the declared precision does.
+  // For comparisons. The decoder rounds a timestamp as a PostgreSQL column of the declared precision does, and refuses
+  // a number that its DECIMAL cannot hold exactly.
+  kDeclared,
 };
 
 // The text format of PostgreSQL's COPY: one line for each row, with tabs between values. A timestamp has no zone, and a

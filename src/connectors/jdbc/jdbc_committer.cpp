@@ -104,6 +104,18 @@ void CheckColumnPrecision(const JdbcSinkOptions& sink, const PostgresTable& tabl
       field.name, sink.description, column->type_text, field.type.ToString());
 }
 
+// A crash of the server empties such a table, while the marker table still says that it has the rows.
+void CheckTableIsLogged(const JdbcSinkOptions& sink, MarkerTable& markers) {
+  const std::vector<PostgresRow> names = markers.connection().ExecuteStatement(
+      "SELECT oid::regclass FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r' "
+      "AND oid IN (SELECT $1::regclass UNION SELECT relid FROM pg_partition_tree($1::regclass))",
+      {markers.sink_table().qualified_name});
+  if (names.empty()) return;
+  throw JobError(
+      "{0} would lose its rows in a crash of the server, because {1} is UNLOGGED; run ALTER TABLE {1} SET LOGGED",
+      sink.description, names[0][0]);
+}
+
 class JdbcPublisher final : public SinkPublisher {
  public:
   JdbcPublisher(std::shared_ptr<const JdbcSinkOptions> sink, PublisherOptions options)
@@ -168,6 +180,7 @@ class JdbcCommitter final : public SinkCommitter {
   ClaimedDestination Claim(const SinkClaim& claim) const override {
     MarkerTable markers(*options_);
     CheckColumnPrecision(*options_, markers.sink_table());
+    CheckTableIsLogged(*options_, markers);
     if (claim.is_new) {
       // Writing no rows finds a missing privilege or unique index before the job has output.
       markers.connection().ExecuteStatement("BEGIN");

@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <re2/re2.h>
 #include <zlib.h>
 
@@ -41,7 +42,8 @@ class PrimaryKeyPartitioner final : public SinkPartitioner {
 
 JdbcSinkOptions ReadSinkOptions(OptionReader& options) {
   JdbcSinkOptions sink{ReadJdbcOptions(options, "sink"),
-                       options.FindString("sink.marker-table").value_or("_lockstep_markers")};
+                       options.FindString("sink.marker-table").value_or("_lockstep_markers"),
+                       options.table().table_index};
   // With the suffix of the unit table, the name must fit into PostgreSQL's 63 bytes.
   if (!RE2::FullMatch(sink.marker_table_name, "[a-z_][a-z0-9_]{0,56}")) {
     options.RefuseOption("sink.marker-table",
@@ -55,11 +57,19 @@ JdbcSinkOptions ReadSinkOptions(OptionReader& options) {
   return sink;
 }
 
+// A staged line has its values by position, and its key decides which transaction writes it. Its text suits any type
+// that the column may be declared with.
+std::string DescribeStagedLayout(const JdbcSinkOptions& sink) {
+  std::string layout = fmt::format("{}", sink.key_columns);
+  for (const Field& column : sink.columns) layout += '\0' + column.name;
+  return layout;
+}
+
 }  // namespace
 
 std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context) {
   const auto options = std::make_shared<const JdbcSinkOptions>(ReadSinkOptions(context.options));
-  SinkProperties properties;
+  SinkProperties properties{.staged_layout = DescribeStagedLayout(*options)};
   if (!options->key_columns.empty()) {
     properties.partitioner = std::make_shared<PrimaryKeyPartitioner>(options->key_columns);
     properties.extract_primary_key = std::bind_front(&ExtractPrimaryKey, options->key_columns);

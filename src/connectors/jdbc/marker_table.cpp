@@ -36,8 +36,8 @@ void MarkerTable::CreateRow(const std::string& job_id, uint64_t destination_id) 
                     marker_table_name_));
     connection_.ExecuteStatement(
         fmt::format("CREATE TABLE IF NOT EXISTS {} (destination_id numeric, checkpoint_id bigint, shard_index integer, "
-                    "writer_index integer, part_index integer, is_permanent boolean NOT NULL, "
-                    "PRIMARY KEY (destination_id, checkpoint_id, shard_index, writer_index, part_index))",
+                    "table_id integer, part_index integer, is_permanent boolean NOT NULL, "
+                    "PRIMARY KEY (destination_id, checkpoint_id, shard_index, table_id, part_index))",
                     unit_table_name_));
     connection_.ExecuteStatement("COMMIT");
   }
@@ -127,7 +127,7 @@ bool MarkerTable::BeginPart(const PublisherOptions& publisher, const OutputUnit&
   const uint64_t destination_id =
       is_permanent ? ReadOwnRow(publisher.job_id).destination_id : *publisher.destination_id;
   const std::vector<std::string> unit_key = {std::to_string(destination_id), std::to_string(unit.checkpoint_id),
-                                             std::to_string(publisher.shard_index), std::to_string(unit.writer_index),
+                                             std::to_string(publisher.shard_index), std::to_string(options_.table_id),
                                              std::to_string(part_index)};
   connection_.ExecuteStatement("BEGIN");
   LockUnit(unit_key, publisher.confirm_ownership);

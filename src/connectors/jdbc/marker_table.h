@@ -10,6 +10,7 @@ namespace lockstep {
 
 struct JdbcSinkOptions : JdbcOptions {
   std::string marker_table_name;  // It needs no quotes, and is in the schema of the sink's table.
+  TableId table_id = 0;  // Tells apart the units of several declared tables that name one table of the database.
 };
 
 // The row of one sink table in the marker table.

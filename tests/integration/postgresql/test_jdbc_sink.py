@@ -56,6 +56,11 @@ def test_verify_and_diff_find_altered_rows(tmp_path, postgres, database):
         ("CREATE TABLE invoices (id integer)", "has no column 'amount'"),
         ("CREATE TABLE invoices (id date, amount numeric)", "has the type date, but its declared type INT needs"),
         ("CREATE TABLE invoices (id integer, amount numeric(8, 1))", "numeric(8,1), which would round"),
+        (f"{CREATE_INVOICES}; ALTER TABLE invoices SET UNLOGGED", "run ALTER TABLE invoices SET LOGGED"),
+        (
+            f"{CREATE_INVOICES} PARTITION BY LIST (id); CREATE UNLOGGED TABLE other_ids PARTITION OF invoices DEFAULT",
+            "other_ids is UNLOGGED",
+        ),
         (f"{CREATE_INVOICES}; REVOKE INSERT ON invoices FROM billing", "permission denied for table invoices"),
     ],
 )
@@ -66,6 +71,17 @@ def test_job_resumes_after_its_table_is_corrected(tmp_path, database, create_tab
     database.execute_sql(f"DROP TABLE IF EXISTS invoices; {CREATE_INVOICES}")
     run_lockstep(tmp_path, "run", "job.sql")
     assert database.dump_table("invoices") == INVOICE_ROWS
+
+
+@pytest.mark.parametrize(("amount", "altered_amount"), [("2.5", "2.504"), ("NULL", "1000000")])
+def test_verify_finds_a_number_outside_its_declared_type(tmp_path, database, amount, altered_amount):
+    database.execute_sql("CREATE TABLE invoices (id integer, amount numeric(20, 5))")
+    (tmp_path / "charges.csv").write_text(f"1,{amount}\n")
+    write_copy_job(tmp_path, FILE_SOURCE | {"csv.null-literal": "NULL"}, database.get_table_options("invoices"))
+    run_lockstep(tmp_path, "run", "job.sql")
+    run_lockstep(tmp_path, "verify", "job.sql")
+    database.execute_sql(f"UPDATE invoices SET amount = {altered_amount}")
+    assert altered_amount in run_lockstep(tmp_path, "verify", "job.sql", expected_status=1).stdout
 
 
 def test_violated_constraint_loses_no_row(tmp_path, database):

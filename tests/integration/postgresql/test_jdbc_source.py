@@ -104,3 +104,13 @@ def test_value_outside_its_declared_type_can_be_skipped_and_is_audited(tmp_path,
     assert read_committed_rows(tmp_path / "output") == {"invoices": [b"1,2.5"]}
     assert "5000000000" in run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout
     run_lockstep(tmp_path, "verify", "job.sql")
+
+
+def test_number_that_exceeds_its_decimal_is_null_and_audited(tmp_path, database):
+    database.execute_sql("CREATE TABLE charges (id, amount) AS VALUES (1, 999999.994), (2, 999999.995)")
+    write_copy_job(tmp_path, database.get_table_options("charges"), FILE_SINK)
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_committed_rows(tmp_path / "output") == {"invoices": [b"1,999999.99", b"2,"]}
+    (record,) = run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout.splitlines()
+    assert "column 'amount': '999999.995' is not a valid DECIMAL(8, 2)" in record
+    run_lockstep(tmp_path, "verify", "job.sql")
