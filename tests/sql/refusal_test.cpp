@@ -202,7 +202,7 @@ TEST(Refusals, Statements) {
           {"SET ^'table.exec.emit.early-fire.enabled' = 'true'", "changes results"},
           {"INSERT INTO results SELECT qty, tag FROM bids; SET ^'table.local-time-zone' = 'Asia/Tokyo'",
            "before the first INSERT"},
-          {"SET ^'table.exec.state.ttl' = 'long'; INSERT INTO results SELECT qty, tag FROM bids", "must be a duration"},
+          {"SET ^'table.exec.state.ttl' = 'long'; INSERT INTO results SELECT qty, tag FROM bids", "needs a duration"},
           {"INSERT INTO results SELECT /*+ STATE_TTL(^'other' = '1 h') */ qty, tag FROM bids QUALIFY ROW_NUMBER() "
            "OVER (ORDER BY ts) = 1",
            "no table or alias"},

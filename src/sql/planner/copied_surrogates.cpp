@@ -45,6 +45,14 @@ ExpressionPtr ReferToMarkedColumns(const ExpressionPtr& expression, size_t colum
   return std::make_shared<Expression>(std::move(result));
 }
 
+// The saved fingerprint of a query covers no marks below an UNNEST of rows.
+ExpressionPtr MarkIdentityColumns(const ExpressionPtr& expression, size_t column_count,
+                                  std::vector<int>& marked_columns) {
+  return expression->function_name == "$SKIP_NULL_ROWS"
+             ? expression
+             : ReferToMarkedColumns(expression, column_count, marked_columns);
+}
+
 using CallPredicate = bool (*)(const Expression& call, const LogicalNode& input);
 
 // Whether marking `value`, an expression over `input`, would reach a call that satisfies `predicate`.
@@ -188,14 +196,14 @@ LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
   return MarkCalcExpressions(MarkCalcExpressions(root, MarkOperands<ConfusesSurrogates>), MarkStringArguments);
 }
 
-LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink) {
+LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink, bool is_identity) {
   if (!ReadsJsonObjects(*root) || !UsesOnlyJson(sink) ||
       std::ranges::none_of(sink.physical_columns, ContainsString, &Field::type)) {
     return root;
   }
   const CalcView calc = ViewAsCalc(root);
   return MarkProjections({CalcNode{calc.filter, calc.projections}, {calc.input}, root->schema, root->location}, 0,
-                         sink.physical_columns.size(), ReferToMarkedColumns);
+                         sink.physical_columns.size(), is_identity ? MarkIdentityColumns : ReferToMarkedColumns);
 }
 
 }  // namespace lockstep

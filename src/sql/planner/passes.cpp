@@ -154,7 +154,7 @@ void ValidateQuerySettings(QueryState& state) {
 
 void KeepSinkSurrogates(QueryState& state) {
   for (LogicalNodePtr* root : {&state.query.root, &state.query.unfiltered_root})
-    *root = KeepCopiedSurrogates(*root, *state.query.sink);
+    *root = KeepCopiedSurrogates(*root, *state.query.sink, /*is_identity=*/root != &state.query.root);
 }
 
 void ApplyWindowEndBounds(QueryState& state) {

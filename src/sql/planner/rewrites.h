@@ -71,7 +71,8 @@ LogicalNodePtr SelectStringOrder(const LogicalNodePtr& node);
 LogicalNodePtr PushFieldAccess(const LogicalNodePtr& node);
 
 // Makes the strings that a query only copies from a JSON table to the JSON `sink` keep their unpaired surrogates.
-LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink);
+// `is_identity` is for Query::unfiltered_root, from which the query's fingerprint is computed.
+LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink, bool is_identity);
 
 // Prepares the casts to VARCHAR(n) of a query without an exchange, so that KeepCopiedSurrogates and
 // KeepComparedSurrogates take them for copies. This is no part of the query's identity.
