@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 32;
 constexpr size_t kMaxConcurrentDownloadCount = 2;
+constexpr Duration kFirstPollInterval = std::chrono::microseconds(50);
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 // Returns false if a retry may succeed. A probe that needs the segment meets any lasting error itself.
@@ -46,7 +47,13 @@ void RunConcurrentReads(const PageAllocator& pages, size_t count, const std::fun
     pages.environment()->PostBlocking(run_reads);
   }
   run_reads();
-  for (const std::future<void>& result : results) result.wait();
+  // In the simulator, other blocking tasks continue only while this one sleeps.
+  Duration poll_interval = kFirstPollInterval;
+  for (const std::future<void>& result : results) {
+    for (; result.wait_for(Duration::zero()) != std::future_status::ready; poll_interval += poll_interval / 8) {
+      pages.environment()->Sleep(poll_interval);
+    }
+  }
   for (std::future<void>& result : results) result.get();
 }
 

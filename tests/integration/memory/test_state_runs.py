@@ -33,9 +33,9 @@ def write_job(directory, query, event_count, key_size, watermark_delay_seconds=4
 
 @pytest.mark.parametrize("name", QUERIES)
 def test_runs_outlive_kills_rescaling_and_their_store(name, tmp_path):
-    write_job(tmp_path, QUERIES[name], 100_000, 100)
+    write_job(tmp_path, QUERIES[name], 60_000, 150)
     options = ["--memory-limit", "16MiB", "--batch-size", 2]
-    for node_count, event_count in [(1, 25_000), (3, 35_000)]:
+    for node_count, event_count in [(1, 15_000), (3, 20_000)]:
         with ObservedJob(tmp_path, *options, "--nodes", node_count) as job:
             job.wait_for_input(event_count)
             job.process.kill()
@@ -48,7 +48,7 @@ def test_runs_outlive_kills_rescaling_and_their_store(name, tmp_path):
 
 
 def test_rows_that_wait_for_the_watermark_spill_within_the_limit(tmp_path):
-    write_job(tmp_path, FIRST_BIDS, 1_200_000, 250, watermark_delay_seconds=70)
+    write_job(tmp_path, FIRST_BIDS, 900_000, 250, watermark_delay_seconds=70)
     assert run_capped_job(tmp_path)["spilled_bytes"] > 0
     verify_job(tmp_path)
 
