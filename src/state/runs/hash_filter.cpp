@@ -58,11 +58,10 @@ HashFilter HashFilter::KeepLanes(size_t lane_count) const {
 size_t HashFilter::SelectHashes(std::span<const uint64_t> hashes, uint32_t* indexes) const {
   const auto get_block = [lanes = lanes_.data(), count = block_count_, stride = lane_count_](uint64_t hash)
                              LOCKSTEP_INLINE { return lanes + GetBlockIndex(hash, count) * stride; };
-  Lanes kept_lanes{};
-  for (size_t index = 0; index < lane_count_; ++index) kept_lanes[index] = UINT32_MAX;
-  return RunVectorized([=]() LOCKSTEP_INLINE {
+  return RunVectorized([=, lane_count = static_cast<uint32_t>(lane_count_)]() LOCKSTEP_INLINE {
     for (const uint64_t hash : hashes.first(std::min(kPrefetchDistance, hashes.size())))
       __builtin_prefetch(get_block(hash));
+    const Lanes kept_lanes = Lanes{0, 1, 2, 3, 4, 5, 6, 7} < lane_count;
     size_t count = 0;
     for (uint32_t index = 0; index < hashes.size(); ++index) {
       __builtin_prefetch(get_block(hashes[std::min(index + kPrefetchDistance, hashes.size() - 1)]));

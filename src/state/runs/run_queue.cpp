@@ -43,6 +43,7 @@ void RunQueue::AddRun(EntryBuffer& entries) {
 EntryBuffer RunQueue::PopEntries(int64_t max_time, size_t max_count) {
   if (std::exchange(has_restored_segments_, false)) {
     std::vector<SegmentPtr> segments;
+    segments.reserve(slices_.size());
     for (const auto& [order, slice] : slices_) segments.push_back(slice.segment);
     StartDownloads(*pages_, segments);
   }

@@ -9,7 +9,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxSegmentSize = size_t{6} << 20;
-constexpr size_t kCapacityDivisor = 128;
+constexpr size_t kCapacityDivisor = 48;
 // A block grows past a multiple of kBlockAlignment if more than this part of it would otherwise be zeros.
 constexpr size_t kPaddingDivisor = 8;
 
