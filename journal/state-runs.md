@@ -122,6 +122,8 @@ Extrapolated to 2 million events per second, not measured:
 
 ## What to build
 
+[runs-in-operators.md](runs-in-operators.md) records what was built.
+
 1. Keep the page format, the filter, the batched reads, and merges of runs that are adjacent in time, up to a quarter of the TTL.
 2. Store a key once per page, with its rows. Use variable-length sizes and allow entries larger than a page. Checksum the
    filter and the index by page, so that a range of them can be verified; the prototype checks only data pages.
