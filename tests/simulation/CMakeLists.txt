@@ -29,6 +29,8 @@ add_test(NAME simulation_stateless_copy COMMAND simulate --count 200 --workers 2
                                                 ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
 add_test(NAME simulation_trailing_rows COMMAND simulate --count 200 --workers 2 ${CMAKE_CURRENT_SOURCE_DIR}/trailing_rows)
 add_test(NAME simulation_every_operator COMMAND simulate --count 100 --workers 2 ${CMAKE_CURRENT_SOURCE_DIR}/every_operator)
+add_test(NAME simulation_records_without_rows COMMAND simulate --count 200 --workers 2
+                                                      ${CMAKE_CURRENT_SOURCE_DIR}/records_without_rows)
 add_test(NAME simulation_recovery COMMAND simulate --kind recovery --count 100 --workers 2)
 add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 --workers 2)
 add_test(NAME simulation_slow_network COMMAND simulate --kind slow-network --count 40 --workers 2)

@@ -115,7 +115,7 @@ bool AppendOrderBuffer::AdvanceClock(const PendingChunk& pending, bool awaits_su
   }
   if (table_.makes_timing_decisions && HasExcessiveShift(pending)) SetShift(0, offset);
   SetClock(ShiftTimestamp(timestamp, clock_), offset);
-  if (OrderKey{GetStep(offset), partition_id_, position} < min_key_) {
+  if (PrecedesMinKey(pending, GetStep(offset))) {
     RaiseClockToMinKey(pending);
   } else if (clock_.tick_first_offset == offset) {
     lag_score_ = std::max(lag_score_ - 1, 0);
@@ -148,11 +148,21 @@ void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int6
       arrival.time - std::chrono::milliseconds(std::min(arrival.wall_time_ms - readable_time, kMillisPerDay));
 }
 
+// Whether `step` is too early for the next record. A cut is the key of a row, whereas a checkpoint's position follows
+// the previous row, so a restore reads the records without rows between them again. They must keep their step.
+bool AppendOrderBuffer::PrecedesMinKey(const PendingChunk& pending, int64_t step) const {
+  const int64_t offset = pending.chunk->offsets[pending.record];
+  if (OrderKey{step, partition_id_, MakePosition(offset)} >= min_key_) return false;
+  const std::span<const int64_t> positions = pending.chunk->GetPositions();
+  const bool has_rows = pending.row < positions.size() && GetOffset(positions[pending.row]) == offset;
+  return has_rows || step != min_key_.rank || partition_id_ != min_key_.partition_id;
+}
+
 void AppendOrderBuffer::RaiseClockToMinKey(const PendingChunk& pending) {
   const WatermarkOptions& options = table_.watermark_options;
   const int64_t offset = pending.chunk->offsets[pending.record];
   int64_t step = MakeStep(GetTick(min_key_.rank));
-  if (OrderKey{step, partition_id_, MakePosition(offset)} < min_key_) step += MakeStep(1);
+  if (PrecedesMinKey(pending, step)) step += MakeStep(1);
   SetClock(table_.GetStartTime(step), offset);
   record_overrides_.push_back(
       {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = MakePosition(offset), .step = step});

@@ -94,6 +94,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
   bool AdvanceClock(const PendingChunk& pending, bool awaits_successors);
   std::optional<bool> ShouldIgnoreTimestamp(const PendingChunk& pending, bool awaits_successors);
   void RaiseClockToReadableTime(const DecodedChunk& chunk, int64_t timestamp);
+  bool PrecedesMinKey(const PendingChunk& pending, int64_t step) const;
   void RaiseClockToMinKey(const PendingChunk& pending);
   bool HasExcessiveShift(const PendingChunk& pending) const;
   void SetShift(int64_t shift_ms, int64_t offset);

@@ -458,3 +458,19 @@ def test_cuts_span_missing_and_far_future_timestamps(batch_size, tmp_path):
     path.write_text(settings + path.read_text())
     run_lockstep(tmp_path, "run", "job.sql", "--batch-size", batch_size)
     assert count_committed_events(tmp_path) == 2 * len(timestamps)
+
+
+@pytest.mark.parametrize("record_without_rows", ["{malformed", "[]"])
+def test_resume_keeps_the_clock_of_records_without_rows(tmp_path, record_without_rows):
+    """Bug 450. Each row follows such a record, and a tick has so many rows that a stop lies inside its step."""
+    events = (format_event(index / 100, key=index // 5000 * 200) for index in range(100_000))
+    write_partitions(tmp_path / "input", [[line for event in events for line in (record_without_rows, event)]])
+    options = {"scan.order": "append", "scan.order.timestamp-column": "k", "json.ignore-parse-errors": "true"}
+    write_event_job(tmp_path, FILE_SOURCE | options)
+    for _ in range(2):
+        with ObservedJob(tmp_path, "--batch-size", 1, "--parallelism", 1) as job:
+            job.wait_for_input(10)
+            job.stop()
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_audit(tmp_path, "--overrides") == []
+    verify_job(tmp_path)
