@@ -28,6 +28,7 @@ TEST(Statements, SpellingsOfOneJobGiveOnePlan) {
                "CREATE TEMPORARY VIEW IF NOT EXISTS v (z) COMMENT 'c' AS SELECT x + 1 FROM a; INSERT INTO b TABLE v",
            tables + "INSERT INTO b WITH v AS (SELECT x FROM a), a AS (SELECT x + 1 FROM v) SELECT /*+ "
                     "STATE_TTL('a'='1d') */ * FROM a",
+           tables + "INSERT INTO b SELECT /*+ STATE_TTL(a='1d', `c`='2d') */ x + 1 FROM a",
            tables + "DROP TABLE IF EXISTS c; CREATE TABLE IF NOT EXISTS a (z STRING); INSERT INTO b SELECT x + 1 FROM "
                     "((TABLE a))",
        }) {

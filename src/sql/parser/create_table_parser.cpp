@@ -87,13 +87,14 @@ LikeClause ParseLikeClause(TokenCursor& cursor) {
 
 }  // namespace
 
-OptionMap ParseOptions(TokenCursor& cursor) {
+OptionMap ParseOptions(TokenCursor& cursor, bool allows_unquoted_keys) {
   OptionMap options;
   cursor.Expect("(");
   if (cursor.Accept(")")) return options;
   do {
     const SqlLocation location = cursor.location();
-    const std::string key = cursor.ExpectString("an option key");
+    const std::string key = allows_unquoted_keys && cursor.IsAtName() ? cursor.ExpectName("an option key").text
+                                                                      : cursor.ExpectString("an option key");
     cursor.Expect("=");
     options[key] = {cursor.ExpectString("an option value"), location};
     cursor.parsed_options().push_back({key, options[key].value, location});

@@ -132,7 +132,7 @@ OptionMap ParseHints(TokenCursor& cursor, OptionMap* state_ttls) {
     if (cursor.Accept("OPTIONS")) {
       options.merge(ParseOptions(cursor));
     } else if (state_ttls != nullptr && cursor.Accept("STATE_TTL")) {
-      state_ttls->merge(ParseOptions(cursor));
+      state_ttls->merge(ParseOptions(cursor, /*allows_unquoted_keys=*/true));
     } else {
       cursor.TakeToken();
     }

@@ -18,7 +18,7 @@ std::vector<ParsedOption> ListOptions(std::string_view sql);
 // The productions that the parser's files share.
 
 CreateTableStatement ParseCreateTable(TokenCursor& cursor, SyntaxName name, CreateMode mode);
-OptionMap ParseOptions(TokenCursor& cursor);
+OptionMap ParseOptions(TokenCursor& cursor, bool allows_unquoted_keys = false);
 // Returns the options of OPTIONS hints. Adds those of STATE_TTL hints to `state_ttls`, if given. Skips all others.
 OptionMap ParseHints(TokenCursor& cursor, OptionMap* state_ttls = nullptr);
 SyntaxName ParseTableName(TokenCursor& cursor);
