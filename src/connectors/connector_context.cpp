@@ -32,6 +32,7 @@ WatermarkOptions ReadWatermarkOptions(const ConnectorContext& context, ScanOrder
   result.outlier_threshold_ms = options.GetDurationMs("scan.watermark.outlier-threshold", result.outlier_threshold_ms);
   result.max_watermark_lead_ms = options.GetDurationMs("scan.watermark.max-lead", result.max_watermark_lead_ms);
   result.max_append_delay_ms = options.GetDurationMs("scan.order.max-append-delay", result.max_append_delay_ms);
+  result.passes_idle_partitions = options.GetChoice("scan.order.idle-partitions", {"wait", "pass"}) == "pass";
   result.fails_on_ambiguous_backlog = options.GetChoice("scan.order.ambiguous-backlog", {"warn", "fail"}) == "fail";
   // The canonical order fixes when watermarks are emitted and how partitions are aligned.
   options.GetChoice("scan.watermark.emit.strategy", {"on-periodic", "on-event"});

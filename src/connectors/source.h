@@ -147,6 +147,10 @@ struct WatermarkOptions {
   int64_t max_watermark_lead_ms = 86'400'000;
   // The time after its timestamp by which a record must be readable to take effect in its own tick.
   int64_t max_append_delay_ms = 1000;
+  // Steps do not wait `max_append_delay_ms` for an idle partition, which publishes about that much sooner. It is off
+  // because the partition's next record can then be late. Turn it on if the watermark delay covers the append delay
+  // too (journal/aligned-checkpoints.md).
+  bool passes_idle_partitions = false;
   bool fails_on_ambiguous_backlog = false;  // Otherwise the job logs a warning (runtime/input/ambiguous_backlog.h).
 };
 

@@ -42,9 +42,9 @@ const std::vector<Rule> kConnectorRules = {
     {kHarmless, {"properties.auto.offset.reset", "properties.group.id", "scan.history.*", "scan.startup.*"}},
     // What these decide is recorded with the checkpoints, and replayed from there.
     {kHarmless,
-     {"scan.order", "scan.order.ambiguous-backlog", "scan.order.max-append-delay", "scan.skip.*",
-      "scan.topic-partition-discovery.interval", "scan.watermark.idle-timeout", "scan.watermark.producer-retry-timeout",
-      "sink.skip.*"}},
+     {"scan.order", "scan.order.ambiguous-backlog", "scan.order.idle-partitions", "scan.order.max-append-delay",
+      "scan.skip.*", "scan.topic-partition-discovery.interval", "scan.watermark.idle-timeout",
+      "scan.watermark.producer-retry-timeout", "sink.skip.*"}},
     {kHarmless,
      {"print-identifier", "properties.*", "real-time", "scan.fetch-interval", "scan.group-offsets.*",
       "scan.parallelism", "scan.watermark.alignment.*", "scan.watermark.emit.strategy", "sink.buffer-flush.*",

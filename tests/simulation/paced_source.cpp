@@ -157,6 +157,8 @@ class PacedSource final : public Source {
         is_bounded_(!is_live_ || (has_timestamps_ && !options.is_punctual && scheduler.DrawChance(0.25))),
         idle_timeout_ms_(
             is_live_ && options.bursts.empty() && (!has_timestamps_ || scheduler.DrawChance(0.6)) ? kIdleTimeoutMs : 0),
+        passes_idle_partitions_(has_timestamps_ && idle_timeout_ms_ != 0 && !options.is_punctual &&
+                                scheduler.DrawChance(0.3)),
         first_partition_count_(table.partitions.size()),
         schedule_(std::make_shared<TableSchedule>()) {
     for (const int64_t end_offset : table.end_offsets) {
@@ -176,6 +178,7 @@ class PacedSource final : public Source {
   WatermarkOptions GetWatermarkOptions() const override {
     WatermarkOptions options = table_.source->GetWatermarkOptions();
     options.idle_timeout_ms = idle_timeout_ms_;
+    options.passes_idle_partitions = passes_idle_partitions_;
     if (has_timestamps_) options.order = ScanOrder::kAppend;
     return options;
   }
@@ -202,6 +205,7 @@ class PacedSource final : public Source {
   bool has_timestamps_;
   bool is_bounded_;
   int64_t idle_timeout_ms_;
+  bool passes_idle_partitions_;
   size_t first_partition_count_;
   Duration growth_time_{};
   std::shared_ptr<TableSchedule> schedule_;

@@ -166,6 +166,7 @@ void AppendOrderBuffer::RaiseClockToMinKey(const PendingChunk& pending) {
   SetClock(table_.GetStartTime(step), offset);
   record_overrides_.push_back(
       {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = MakePosition(offset), .step = step});
+  if (options.passes_idle_partitions && state_.append->is_idle) return;  // Its punctual records are raised too.
 
   // A partition that always lags would cost a raise in each tick. The shift makes its newest record punctual, and
   // leaves it behind the table's clock, which it must not drive.

@@ -301,7 +301,13 @@ void PartitionInput::UpdateActivity(Duration now) {
 
 // Clocks are raised during a replay of overrides too, or its last step would never end.
 bool PartitionInput::RaiseClock() {
-  const int64_t clock = table_.clocks.GetSettledClock(GetCaughtUpAge(table_.clocks_time));
+  const Duration caught_up_age = GetCaughtUpAge(table_.clocks_time);
+  int64_t clock = table_.clocks.GetSettledClock(caught_up_age);
+  // The latest tick stays open, or the partition's next record would drive the table's clock.
+  if (table_.watermark_options.passes_idle_partitions && WasIdleAtLastRead() && caught_up_age <= kMaxCaughtUpAge &&
+      table_.clocks.latest > kMinClock) {
+    clock = std::max(clock, table_.clocks.latest - table_.watermark_options.tick_interval_ms);
+  }
   // A bounded partition that has just had data may have ended with it.
   const bool awaits_records = !table_.is_bounded || last_status_ == ReadStatus::kCaughtUp;
   return clock != TableClocks::kNoClock && awaits_records && append_buffer_->RaiseClockPast(clock);

@@ -1,5 +1,6 @@
 """Append order on a real broker: wrong clocks, quiet tables, idleness, new partitions and repeatability."""
 
+import itertools
 import json
 import random
 import time
@@ -320,6 +321,28 @@ def test_lagging_partition_costs_few_overrides(create_event_topic, tmp_path):
     assert len(overrides) < 30
     assert 590_000 < shifts[0][1] < 600_000
     assert shifts[-1] == (150, 0)
+    verify_job(tmp_path)
+
+
+def test_steps_pass_an_idle_partition_before_the_append_delay_on_request(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    options = {
+        "scan.watermark.idle-timeout": "2 s",
+        "scan.order.max-append-delay": "1 h",
+        "scan.order.idle-partitions": "pass",
+    }
+    event_times = itertools.count()
+    with ObservedJob(write_event_job(tmp_path, topic.options | options)) as job:
+
+        def produce_and_count_events():
+            topic.produce_now([0], [next(event_times)])
+            return count_committed_events(tmp_path)
+
+        job.wait_until(lambda: produce_and_count_events() >= 20, "windows to pass the idle partition")
+        topic.produce_now([1], [0, last_time := next(event_times)])
+        job.wait_until(lambda: produce_and_count_events() >= last_time + 20, "windows to pass it again")
+        job.stop()
+    assert ("late", 1, 0) in list_audit_records(tmp_path)
     verify_job(tmp_path)
 
 
