@@ -18,3 +18,31 @@ fixed windows waited 8 to 11 s in the median, although snapshot, store and trans
 
 The bucket's first version had no hysteresis. Once a recovery's checkpoints had emptied it, the timer took the token of each refused boundary, so it stayed
 empty, and jitter refused up to 35 of 1,000 boundaries in the unit test. With hysteresis it still refused 7, so requested checkpoints now take no token.
+
+## Idle partitions
+
+A step waits 1 s for the records of a quiet partition, also of an idle one. Passing it sooner fires windows without a record that is on its way, so
+no variant keeps the same records on time. It is therefore the option `scan.order.idle-partitions`. An earlier patch raised the partition past the latest tick.
+Each of its records would then advance the table's clock by a tick, so the raise stops at that tick's start, and does not count toward a shift of timestamps.
+
+## Results
+
+Vireo from Kafka to Kafka at 50,000 events per second on 3 nodes, with an idle timeout of 1 s. One run of 70 s each, side by side on a 32-core machine at a
+load of about 100, output unchecked. Median / p99 in seconds, from a window's end plus the watermark delay; a run has only 7 multiples of 10 s.
+
+| Interval | Windows | Timer | Aligned | Aligned, with `pass` |
+|---|---|---|---|---|
+| 10 s | Those that end at a multiple of 10 s | 8.9 / 9.1 | 2.5 / 3.6 | 2.1 / 3.8 |
+| | All fixed ones | 8.8 / 11.9 | 3.5 / 11.6 | 3.4 / 11.8 |
+| | All | 7.0 / 12.3 | 6.6 / 12.8 | 6.1 / 12.9 |
+| 1 s | All | 2.5 / 6.2 | 2.5 / 5.0 | 1.6 / 3.5 |
+
+The timer's figures depend on its phase. The checkpoint rates were equal within 4%. An earlier run at a load of 175 gave 8.2 / 28.6 and 2.7 / 13.7 in the first row; that tail was not traced.
+
+The target of 2 s is missed. The watermark is itself 1.8 s old when its marker appears: 1 s of append delay, a tick, a fetch and three epochs. The tail is
+probably the sparse partitions, each of whose records holds the watermark for another idle timeout; an earlier run without them had a p99 of 0.7 s.
+
+## Not built
+
+Queued checkpoints do not share a Kafka transaction. A transaction's record, and the repair of a partial commit, describe positions within one
+checkpoint's unit, so both need a list of units first.

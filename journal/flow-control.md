@@ -54,6 +54,45 @@ The delay of a checkpoint on a backlog did not fall. With a checkpoint every 500
 from 165 to 166 on 4, from 390 to 583 on 16, and from 616 to 562 on three nodes (one run each, side by side). On 16 threads the epochs are now full,
 which also raised peak RSS from 590 to 773 MB.
 
+## Idle workers in a small cluster
+
+A trace charged each idle worker to what its node's next report was waiting for. About 90% of the idle time was spent waiting for another node's
+report, and that node was waiting for its own reads, which were queued behind its operators. Credits and queue limits took under 10%.
+
+Vireo from a generator backlog of 40 million events, 1,024 partitions, 4 nodes of 4 threads on one idle 32-core AMD EPYC; three runs each, output discarded:
+
+| Change | Wall time, s | Cores in use, of 16 workers | Peak RSS, GiB |
+|---|---|---|---|
+| None | 5.4, 4.8, 4.4 | 12.1, 12.5, 12.4 | 3.3 to 3.5 |
+| Reads first | 4.1, 4.4, 4.2 | 13.4, 13.8, 13.5 | 3.5 to 3.6 |
+| A queue of 200 ms, twice the bytes, 32 times the initial channel credit | 4.5, 4.5, 4.7 | 12.6, 12.6, 12.7 | 3.3 |
+| **Reads first, a queue of 200 ms, twice the bytes** | 3.7, 4.0, 4.2 | 14.6, 14.3, 14.4 | 3.7 to 3.9 |
+| Those and the initial credit | 3.7, 3.8, 3.8 | 15.0, 15.0, 14.8 | 3.7 to 3.8 |
+| The same with 600 ms and four times the bytes | 3.9, 3.7, 4.0 | 15.5, 15.6, 15.3 | 3.9 to 4.3 |
+
+A longer queue alone gains nothing, because it never fills. The initial credit matters only in the first seconds, and would flood a slow link.
+A checkpoint on a backlog waits behind the queue, so its length follows the interval. Separate machines were not measured.
+
+The extra batches of a grid changed nothing in this trial, because `extra_batch_count` did not reach `PipelineInput`. It does now, and has not been measured again.
+
+## Longer epochs on live input
+
+The main job at 1.5 million events per second on 3 nodes, all variants at once on one topic and the same machine; cores in three runs of 30 s, output unchecked:
+
+| Variant | Cores |
+|---|---|
+| Epochs of 150 ms | 1.673, 1.505, 1.632 |
+| 300 ms | 1.652, 1.496, 1.555 |
+| 500 ms | 1.621, 1.504, 1.570 |
+| 500 ms, batches of 400,000 rows, three times the bytes in flight | 1.600, 1.427, 1.517 |
+| Reads of 1 MiB | 1.700, 1.509, 1.569 |
+| Fetches every 200 ms | 1.649, 1.517, 1.566 |
+| Checkpoints every second | 2.093, 1.741, 1.922 |
+
+Only larger batches gain more than the noise: 4 to 7% of the cores, or 0 to 6% per counted event. A full buffer starts an epoch anyway, so the interval alone does little. None was adopted.
+A watermark needs about three epochs to pass a quiet partition, so 500 ms would add about 1 s of output delay. The next step is long epochs only while
+`BoundaryTracker`'s next boundary is more than 2 s away.
+
 ## Still open
 
 - The relay waits for all senders of an operator's epoch, so that it sends one batch instead of one for each sender.

@@ -107,7 +107,7 @@ class EpochProtocol {
     for (int iteration = 0; iteration < kMaxEpochsPerEvent; ++iteration) {
       const uint64_t epoch_count = executor_.started_epoch_count();
       executor_.MakeProgress();
-      const uint64_t read_priority = GetTaskPriority(limits_.extra_batch_count == 0 ? epoch_count : 0, 0);
+      const uint64_t read_priority = GetTaskPriority(limits_.prioritizes_reads ? 0 : epoch_count, 0);
       if (!are_reads_deferred_) {
         for (const auto& pipeline : pipelines_) pipeline->StartReads(read_priority);
       }
@@ -156,7 +156,8 @@ class EpochProtocol {
             .epoch_bytes = ComputeFlowLimits(memory_limit).epoch_bytes / pipeline_count,
             .read_ahead_bytes = budget.read_ahead / pipeline_count,
             .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
-            .parallelism = options_.parallelism};
+            .parallelism = options_.parallelism,
+            .extra_batch_count = limits_.extra_batch_count};
   }
 
   void OpenPipelines(const std::vector<PartitionState>& partitions) {

@@ -26,6 +26,11 @@ constexpr size_t kGridExtraBatchCount = 2;
 
 // Enough to bridge the growth of a hash table, and within the delay that a checkpoint may have.
 constexpr Duration kQueueTime = milliseconds(40);
+// In any cluster, the queue must also last while a cut waits for the slowest reader.
+constexpr int kClusterQueueFactor = 2;
+constexpr Duration kMaxClusterQueueTime = milliseconds(200);
+constexpr int kQueuesPerCheckpoint = 50;
+
 constexpr Duration kMinChannelLatency = milliseconds(250);
 constexpr Duration kMaxChannelLatency = milliseconds(5000);
 
@@ -40,7 +45,10 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
   const size_t full_epoch_count =
       kMinEpochCount + std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerFullEpoch);
   const bool is_grid = topology.hops.size() > 1;
-  const int queue_factor = is_grid ? kGridQueueFactor : 1;
+  const bool is_cluster = topology.node_count > 1;
+  const int queue_factor = is_grid ? kGridQueueFactor : std::min(topology.node_count, kClusterQueueFactor);
+  const Duration queue_time = std::clamp(options.checkpoint_interval / kQueuesPerCheckpoint, kQueueTime,
+                                         is_cluster ? kMaxClusterQueueTime : kQueueTime);
   size_t sender_count = 1;
   for (const Topology::Hop& hop : topology.hops) sender_count += hop.sender_count;
   const size_t max_channel_bytes = budget_bytes / sender_count;
@@ -49,10 +57,11 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
   return {.epoch_bytes = row_budget_bytes / full_epoch_count,
           .result_bytes = result_bytes,
           .in_flight_bytes = std::min(row_budget_bytes, queue_factor * full_epoch_count * kFullEpochBytes),
-          .queue_time = is_grid ? queue_factor * std::max(epoch_interval, kQueueTime) : kQueueTime,
+          .queue_time = is_grid ? queue_factor * std::max(epoch_interval, kQueueTime) : queue_time,
           .slice_bytes = std::clamp(2 * result_bytes, frame_bytes, kMaxSliceBytes),
           .computed_bytes = std::max(3 * result_bytes, frame_bytes),
           .received_bytes = std::max(budget_bytes, frame_bytes),
+          .prioritizes_reads = is_cluster,
           .extra_batch_count = is_grid ? kGridExtraBatchCount : 0,
           .min_channel_bytes = std::min(frame_bytes, max_channel_bytes),
           .max_channel_bytes = max_channel_bytes,

@@ -28,8 +28,8 @@ struct FlowLimits {
   size_t computed_bytes = 0;  // After a producer's transforms retain this much in one step, its rows spill.
   size_t received_bytes = 0;  // Of other nodes' rows in unfinished epochs. Further ones spill.
 
-  // If positive, reads precede the node's other work and continue for this many batches beyond the next epoch.
-  size_t extra_batch_count = 0;
+  bool prioritizes_reads = false;  // They precede the node's other work, because all nodes wait for them.
+  size_t extra_batch_count = 0;    // Reads continue for this many batches beyond the next epoch.
 
   // A channel's credit adapts between these, so that its receiver finishes an epoch within `channel_latency`.
   size_t min_channel_bytes = 0;
