@@ -72,7 +72,8 @@ Behind a stateless job on 3 nodes, Flink now drops 0 of 299,935 rows, and the ou
 
 ## Not built
 
-- On S3 the part cache fetches whole objects, so each writer downloads the other writers' runs too. That is the likely cost on MinIO. Range reads need their own read-ahead.
+- On S3 the part cache fetches whole objects, so each writer downloads the other writers' runs too. Range reads with their own read-ahead are written, but the simulator does not reach them yet.
+  On a keyed copy of 4 million rows by 3 writers, they read 0.52 GB instead of 1.52, for 6.1, 6.2 and 6.0 CPU-s against 8.6, 8.0 and 8.8 of a slightly older commit, at a load of about 150.
 - A writer reads the index of every part with output, so its requests grow with the node count. Before, a node read a 32nd of them. No large cluster was measured.
 - Queued checkpoints do not share a transaction.
 
