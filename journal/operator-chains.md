@@ -61,3 +61,8 @@ reported twice, and a missing sort key when a temporal join had exactly one due 
 One run of `workloads/billing/invoices.sql` from the generator, in append order with a TTL of 10 s and an interval of 5 s: 17.1 CPU-seconds for 8.8 million events. It ran under `perf` at a load
 of about 160 on 32 cores, before the interval join moved to runs, and its output was not checked. Page faults were 21%, the generator about 9%, and `memcmp` and sorting 11%.
 The next steps are a run on an idle machine, and sorting held rows by a fixed-size prefix of their ranks.
+
+## Bug 453: a change of order that needs a chain
+
+A window over a bounded OVER and another table is chained only in append order. A change of `scan.order` is therefore refused, which is safe, but the error named only `--operators` and the
+release. It now names the option too. Chaining that form in both orders would permit the change; its cost in watermark order was not measured.

@@ -297,8 +297,8 @@ void CheckStateIsSaved(const PhysicalPlan& plan, int query_index, const proto::M
     if (std::ranges::count(manifest.spec().state_names(), name.key, &proto::StateName::key) != 0) continue;
     throw PlanError(
         "checkpoint {} was taken with other operators, and has no state for those of the query that writes '{}'. "
-        "Resume with the "
-        "--operators value and the release that the job was started with",
+        "Resume with the earlier 'scan.order' of its tables, and with the --operators value and the release that "
+        "the job was started with",
         manifest.checkpoint_id(), plan.logical_plan.queries[query_index].sink->name);
   }
 }

@@ -50,3 +50,23 @@ def test_a_query_cannot_take_the_file_positions_of_another(tmp_path):
     rows = read_committed_rows(tmp_path / "output")["copies"]
     counts = collections.Counter(rows)
     assert counts.total() == len(counts) == ROW_COUNT + 1
+
+
+def test_refusal_names_the_option_if_append_order_needs_other_operators(tmp_path):
+    """Bug 453."""
+    write_partitions(tmp_path / "input", [map(format_event, range(index, ROW_COUNT, 2)) for index in range(2)])
+    frame_sums = "SELECT k, SUM(score) OVER (PARTITION BY k ORDER BY t ROWS 2 PRECEDING) AS score, t FROM events"
+    queries = {"totals": UNION_QUERY.replace("SUM(score)", "CAST(SUM(CAST(score AS BIGINT)) AS DOUBLE)")}
+
+    def write_over_job(options):
+        path = write_two_table_job(tmp_path, options, options, queries) / "job.sql"
+        path.write_text(path.read_text().replace("SELECT * FROM events", frame_sums))
+
+    write_over_job(FILE_SOURCE)
+    with ObservedJob(tmp_path, "--batch-size", 1) as job:
+        job.stop()
+    write_over_job(APPEND_SOURCE | {"path": "input"})
+    result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "Resume with the earlier 'scan.order'" in result.stderr
+    write_over_job(FILE_SOURCE)
+    run_lockstep(tmp_path, "run", "job.sql")
