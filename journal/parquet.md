@@ -40,3 +40,19 @@ JSON 1.95 beside 15.34.
 - That Flink reads whatever Arrow writes by default. It fails on booleans in data pages of version 2, and on a DECIMAL with a dictionary. It cannot read a nested INT64 timestamp, even its own.
 - That Flink's default timestamps are right in a JVM with UTC. It writes `1969-12-31 23:59:59.999` as a second later, and 1 March 1500 as 11 March.
 - That buffered streams bound the memory. They bound it for each file, at about 5 MB here.
+
+## Identifying a file (bugs 445 and 447)
+
+A resume compared only the footer, on the assumption that it tells a file from any other. It has only sizes and statistics: 9,000 shuffled ids, written again without compression,
+gave the same footer, and the resumed job lost 12 rows and repeated 12.
+
+| Option | Outcome |
+|---|---|
+| Refuse a file with another inode or ETag | Refuses a restored copy too. |
+| A checksum of the whole file, or of each used column chunk | Reads unused columns, or each chunk twice, since a checkpoint can fall within one. |
+| A checksum of sampled ranges | Misses two swapped rows. |
+| A running hash of the decoded rows, from `HashKeys` | Chosen. It needs no further I/O unless the inode or ETag has changed. Its CPU time was not measured. |
+
+The hash depends on the used columns and their types, so an edit of those starts it anew. Refusing such an edit of a copied file would never end for a finished file, whose token does not change.
+
+A row has no bytes, so every skip entry had the hash of the empty string, and skipped the valid row of a corrected file (bug 447). It now hashes the footer's checksum, which edits of the job do not change.

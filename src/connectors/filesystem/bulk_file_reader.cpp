@@ -1,6 +1,7 @@
 #include "connectors/filesystem/bulk_file_reader.h"
 
 #include <atomic>
+#include <bit>
 #include <deque>
 
 #include "connectors/filesystem/decompressor_cache.h"
@@ -8,11 +9,23 @@
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/spilled_batch.h"
 #include "formats/bulk_format.h"
+#include "state/key_hash.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kMinReadSize = 4 << 10;
+constexpr size_t kVerificationReadSize = 256 << 10;
+
+// `fingerprint` covers the first `size` rows of a file. Extends it by those of `rows`, which start at `first_offset`,
+// up to `end_offset`. The result does not depend on the division into batches.
+void AddRows(const Batch& rows, uint64_t first_offset, uint64_t end_offset, ByteFingerprint& fingerprint) {
+  LOCKSTEP_CHECK(first_offset <= fingerprint.size, "rows {} to {} were not hashed", fingerprint.size, first_offset);
+  std::vector<uint64_t> hashes(rows.row_count);
+  HashKeys(rows.columns, hashes);
+  for (; fingerprint.size < std::min(end_offset, first_offset + rows.row_count); ++fingerprint.size)
+    fingerprint.hash = (std::rotl(fingerprint.hash, 1) + hashes[fingerprint.size - first_offset]) * 0x9e3779b97f4a7c15;
+}
 
 // The memory of one open BulkReader. That is several MiB, and a table can have thousands of files, so all readers of
 // the process together get as much as its decompressors.
@@ -76,15 +89,43 @@ class BulkFileReader final : public PartitionReader {
                                                                                        std::span<char> output) {
       if (content->Read(position, output) < output.size()) ThrowChangedFile();
     };
-    std::unique_ptr<BulkReader> reader =
-        format_.OpenReader({static_cast<uint64_t>(status->size), read_bytes}, columns_);
+    const RandomAccessInput input{static_cast<uint64_t>(status->size), read_bytes};
+    std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns_);
     PrefixChecksum footer{.change_time_ns = status->change_time_ns};
     footer.AddBytes(reader->SerializeFooter());
     if (next_offset_ > 0 && token_.prefix && token_.prefix->crc != footer.crc) ThrowChangedFile();
+    VerifyConsumedRows(input, footer.change_time_ns);
     token_.prefix = footer;
     row_count_ = reader->GetRowCount();
     reader->SkipRows(next_offset_);
     reader_ = std::move(reader);
+  }
+
+  // A footer has only sizes and statistics, so a file with reordered or replaced values can have the same one.
+  void VerifyConsumedRows(const RandomAccessInput& input, int64_t change_time_ns) {
+    FileCursor& cursor = token_.cursor;
+    const ByteFingerprint columns =
+        ComputeByteFingerprint(DataType{.kind = TypeKind::kRow, .fields = columns_}.ToString());
+    if (next_offset_ == 0 || cursor.head.hash != columns.hash) {
+      cursor = {.head = columns};
+    } else if (token_.prefix.value().change_time_ns != change_time_ns) {
+      const ByteFingerprint expected = std::exchange(cursor.tail, {});
+      HashRowsBefore(input, expected.size);
+      if (cursor.tail.hash != expected.hash) ThrowChangedFile();
+    }
+    HashRowsBefore(input, next_offset_);
+  }
+
+  void HashRowsBefore(const RandomAccessInput& input, uint64_t end_offset) {
+    ByteFingerprint& fingerprint = token_.cursor.tail;
+    if (fingerprint.size >= end_offset) return;
+    const std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns_);
+    reader->SkipRows(static_cast<int64_t>(fingerprint.size));
+    while (fingerprint.size < end_offset) {
+      const Batch rows = reader->ReadRows(kVerificationReadSize);
+      if (rows.row_count == 0) ThrowChangedFile();
+      AddRows(rows, fingerprint.size, end_offset, fingerprint);
+    }
   }
 
   void CloseFile() {
@@ -114,7 +155,9 @@ class BulkFileReader final : public PartitionReader {
     auto chunk = std::make_unique<FileChunk>();
     chunk->partition_index = partition_index_;
     chunk->file = file_;
+    AddRows(rows, next_offset_, UINT64_MAX, token_.cursor.tail);
     chunk->resume_token = token_.Serialize();
+    chunk->footer_checksum = std::to_string(token_.prefix.value().crc);
     chunk->bulk_rows = {rows.row_count, std::vector<ColumnPtr>(format_.schema().size())};
     for (size_t index = 0; index < used_columns_.size(); ++index)
       chunk->bulk_rows.columns[used_columns_[index]] = rows.columns[index];
@@ -132,7 +175,8 @@ class BulkFileReader final : public PartitionReader {
   std::vector<int> used_columns_;
   Schema columns_;  // One for each of those.
   int64_t next_offset_;
-  FileResumeToken token_;  // Its prefix stands for the footer.
+  // Its prefix stands for the footer, its cursor's head for `columns_`, and its tail for all rows that were returned.
+  FileResumeToken token_;
   std::unique_ptr<BulkReader> reader_;
   ReaderMemory memory_;
   std::deque<PagePtr> spilled_batches_;  // The rest of a row group. It is empty while there is a reader.

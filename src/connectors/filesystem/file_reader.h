@@ -26,6 +26,11 @@ struct FileChunk : RecordChunk {
   // Gives `decoder` what it needs besides the records.
   void PrepareDecoder(Decoder& decoder) const;
 
+  // Returns the bytes for the hash of a SkipEntry. A row of a BulkFormat has none, so its file's footer stands for it.
+  std::string_view GetHashedContent(const Record& record) const {
+    return bulk_rows.row_count != 0 ? footer_checksum : record.payload;
+  }
+
   std::shared_ptr<const InputFile> file;
   std::shared_ptr<const std::string> file_header;
   ChunkBuffer buffer;
@@ -35,6 +40,7 @@ struct FileChunk : RecordChunk {
   std::string storage;        // Of the splitter.
   Batch bulk_rows;  // For a BulkFormat: one row for each offset from `first_bulk_offset`. An unused column is nullptr.
   int64_t first_bulk_offset = 0;
+  std::string footer_checksum;
 };
 
 // Returns `error` with the record at which a reader has met it.

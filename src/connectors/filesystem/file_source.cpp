@@ -150,7 +150,8 @@ class FileChunkDecoder final : public FormatChunkDecoder {
 
   SkipEntry MakeSkipEntry(const RecordChunk& chunk, int64_t offset) const override {
     const Record& record = chunk.records.at(offset - chunk.records.front().offset);
-    return {GetPartitionName(chunk), offset, offset, ContentHasher().AddRecord(record.payload).GetHash()};
+    const std::string_view content = static_cast<const FileChunk&>(chunk).GetHashedContent(record);
+    return {GetPartitionName(chunk), offset, offset, ContentHasher().AddRecord(content).GetHash()};
   }
 
   std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const override {

@@ -20,15 +20,16 @@ std::vector<ListedRecords> ScanEntries(PartitionReader& reader, std::span<const 
   while (next_index < entries.size() || !hashers.empty()) {
     const std::unique_ptr<RecordChunk> chunk = reader.Read(kReadSize).chunk;
     if (!chunk) break;
-    const bool is_truncated = static_cast<const FileChunk&>(*chunk).is_truncated;
+    const auto& file_chunk = static_cast<const FileChunk&>(*chunk);
     for (const Record& record : chunk->records) {
       for (; next_index < entries.size() && entries[next_index].first_offset == record.offset; ++next_index) {
         hashers.try_emplace(next_index);
         results[next_index].quoted_payload = QuotePayload(record.payload);
       }
       for (auto& [index, hasher] : hashers) {
-        results[index].actual_entry = {entries[index].partition_name, entries[index].first_offset, record.offset,
-                                       hasher.AddRecord(record.payload, is_truncated).GetHash()};
+        results[index].actual_entry = {
+            entries[index].partition_name, entries[index].first_offset, record.offset,
+            hasher.AddRecord(file_chunk.GetHashedContent(record), file_chunk.is_truncated).GetHash()};
       }
       std::erase_if(hashers, [&](const auto& item) { return entries[item.first].last_offset == record.offset; });
     }

@@ -3,6 +3,7 @@
 import datetime
 import json
 import random
+import re
 import shutil
 from decimal import Decimal
 
@@ -142,12 +143,28 @@ def test_damage_fails_the_job_unless_its_column_is_unused(tmp_path):
     assert read_copied_rows(tmp_path) == [{"id": 7, "note": "constant"}]
 
 
+def test_skip_entry_does_not_apply_to_a_corrected_file(tmp_path):
+    def write_job(options):
+        write_parquet_job(tmp_path, "id STRING", "SELECT CAST(id AS INT) FROM samples", "id INT", options)
+
+    write_samples(tmp_path, {"id": ["one", "2"]})
+    write_job("")
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    write_job(", 'scan.skip.records' = " + re.search(r"'samples.parquet:0@\w+'", error)[0])
+    write_samples(tmp_path, {"id": ["1", "2"]})
+    assert "does not match file" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    write_samples(tmp_path, {"id": ["one", "2"]})
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 2}]
+
+
 def test_resume_within_a_row_group_refuses_another_file(tmp_path):
     # The generator holds the union's watermark, so the job stops among the last rows, which are a second apart.
     seconds = [max(index - 55000, 0) for index in range(60000)]
     times = [datetime.datetime(2025, 1, 1) + datetime.timedelta(seconds=second) for second in seconds]
     columns = {"id": range(len(times)), "created": times}
-    write_samples(tmp_path, columns, row_group_size=25000, use_deprecated_int96_timestamps=True)
+    options = {"row_group_size": 25000, "use_deprecated_int96_timestamps": True, "compression": "none"}
+    write_samples(tmp_path, columns, **options)
     shutil.copy(tmp_path / "samples.parquet", tmp_path / "original")
 
     def write_job(is_real_time):
@@ -168,6 +185,12 @@ def test_resume_within_a_row_group_refuses_another_file(tmp_path):
         job.wait_until(lambda: len(read_copied_rows(tmp_path)) > 55000, "the first window")
     write_job(is_real_time="false")
     write_samples(tmp_path, columns | {"id": range(1, len(times) + 1)})
+    assert "the file was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    # These rows are in one row group, on either side of the checkpoint.
+    swapped_ids = [{51000: 59000, 59000: 51000}.get(index, index) for index in columns["id"]]
+    write_samples(tmp_path, columns | {"id": swapped_ids}, **options)
+    footers = [pyarrow.parquet.read_metadata(tmp_path / name) for name in ("original", "samples.parquet")]
+    assert footers[0].equals(footers[1])
     assert "the file was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
     shutil.copy(tmp_path / "original", tmp_path / "samples.parquet")
     run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
