@@ -67,3 +67,9 @@ fixed in the others. In `verify`, 1.254 in the table equalled an expected 1.25, 
 rounded, since the sink writes digits beyond the declared precision, as Flink does, and staged rows are read without the server.
 
 **Bug 449: an UNLOGGED table was accepted,** although crash recovery empties it while the marker stays. Making the markers unlogged too would only turn the loss into a failure, so the claim refuses it.
+
+**Bug 446: `verify` reported correct rows as different** if two declarations of one table had other columns, or another order, because it reads all rows through the first. Comparing
+the union of the columns would need their defaults and the result of partial upserts, so such a difference is now undecided. Parquet sinks with one directory are read in the same way.
+
+**Bug 452: a PRIMARY KEY hid a sink's window and keys from `verify --from`, `diff` and `reconcile`.** Key columns are NOT NULL, and the lineage took their check for a computation.
+That held for every NOT NULL column of any sink, but each upsert sink has its window column in the key.

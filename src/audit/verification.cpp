@@ -475,6 +475,14 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, 
         plan.logical_plan.tables[*outer_indexes.begin()]->name);
   }
   for (const int query_index : sink.query_indexes) {
+    if (const TableDefinition& other = *plan.logical_plan.queries[query_index].sink;
+        plan.connectors.sinks.at(table_index)->GetProperties().reads_declared_columns &&
+        other.physical_columns != plan.logical_plan.tables[table_index]->physical_columns) {
+      return fmt::format(
+          "table '{}' has the same destination but other columns, and a stored row does not show which table wrote it. "
+          "Give both the same columns in the same order",
+          other.name);
+    }
     if (const TablePtr table = FindTableWithUnrecordedSkips(plan, job.manifest, query_index)) {
       return fmt::format(
           "table '{}' has 'scan.skip.records' and may have been read by release 0.2.0 or earlier, which did not record "

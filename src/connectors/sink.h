@@ -22,6 +22,8 @@ struct SinkProperties {
   bool keeps_rows = true;
   // The destination can hold attributes beside a payload, as a topic can.
   bool stores_attributes = false;
+  // SinkReader::ReadCommitted returns this table's columns, even of rows that another declaration has written.
+  bool reads_declared_columns = false;
   // Set if the destination keeps only the last row of each key. It takes a payload of the SinkReader.
   std::function<std::string(std::string_view payload)> extract_primary_key;
   // Each checkpoint with rows must be recorded in the destination, once for all shards, before they publish it.

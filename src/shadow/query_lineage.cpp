@@ -21,8 +21,15 @@ ExpressionPtr ReferToColumn(const LogicalNode& node, int column) {
   return MakeColumnReference(column, node.schema[column].type);
 }
 
+// The check of a NOT NULL column or a primary key changes no value.
+const ExpressionPtr& GetUncheckedProjection(const CalcNode& calc, int column) {
+  const ExpressionPtr& projection = calc.projections[column];
+  return projection->function_name == "$ENFORCE_NOT_NULL" ? projection->arguments[0] : projection;
+}
+
 ExpressionPtr InlineProjections(const ExpressionPtr& expression, const CalcNode& calc) {
-  return ReplaceColumns(expression, [&](const Expression& column) { return calc.projections[column.column_index]; });
+  return ReplaceColumns(expression,
+                        [&](const Expression& column) { return GetUncheckedProjection(calc, column.column_index); });
 }
 
 struct InputColumn {
@@ -62,7 +69,7 @@ const AggregateCall* FindAggregateCall(const LogicalNode& node, int column) {
 bool IsCopiedColumn(const LogicalNode& node, int column) {
   const auto* calc = GetIf<CalcNode>(node);
   if (calc == nullptr) return FindAggregateCall(node, column) == nullptr;
-  const Expression* value = calc->projections[column].get();
+  const Expression* value = GetUncheckedProjection(*calc, column).get();
   if (value->function_name == "CAST" && value->type.kind == value->arguments[0]->type.kind) {
     value = value->arguments[0].get();
   }

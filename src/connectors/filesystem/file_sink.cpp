@@ -150,7 +150,8 @@ std::shared_ptr<const Sink> AssembleFileSink(FileSinkOptions sink_options,
                                              const std::shared_ptr<const ServerMonitor>& volume_monitor) {
   const auto options = std::make_shared<const FileSinkOptions>(std::move(sink_options));
   const std::optional<PartitionCommitPolicy>& policy = options->commit_policy;
-  SinkProperties properties{.records_checkpoints = true,
+  SinkProperties properties{.reads_declared_columns = options->format->GetBulkFormat() != nullptr,
+                            .records_checkpoints = true,
                             .needs_watermarks = policy && policy->extract_partition_time,
                             .staged_layout = options->format->GetFileHeader(),
                             .server_monitor = volume_monitor};

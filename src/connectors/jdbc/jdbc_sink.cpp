@@ -69,7 +69,7 @@ std::string DescribeStagedLayout(const JdbcSinkOptions& sink) {
 
 std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context) {
   const auto options = std::make_shared<const JdbcSinkOptions>(ReadSinkOptions(context.options));
-  SinkProperties properties{.staged_layout = DescribeStagedLayout(*options)};
+  SinkProperties properties{.reads_declared_columns = true, .staged_layout = DescribeStagedLayout(*options)};
   if (!options->key_columns.empty()) {
     properties.partitioner = std::make_shared<PrimaryKeyPartitioner>(options->key_columns);
     properties.extract_primary_key = std::bind_front(&ExtractPrimaryKey, options->key_columns);

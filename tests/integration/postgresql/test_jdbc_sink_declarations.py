@@ -39,6 +39,25 @@ def test_tables_whose_writers_are_on_different_nodes_lose_no_row(tmp_path, datab
     run_lockstep(tmp_path, "verify", "job.sql")
 
 
+def test_verify_cannot_decide_for_tables_with_different_columns(tmp_path, database):
+    database.execute_sql(CREATE_TOTALS)
+    write_job(tmp_path, database, [COLUMNS, SWAPPED_COLUMNS])
+    run_lockstep(tmp_path, "run", "job.sql")
+    report = run_lockstep(tmp_path, "verify", "job.sql", expected_status=1).stdout
+    assert "cannot decide: table 'totals_1' has the same destination but other columns" in report
+    assert "DIFFERENT" not in report
+
+
+def test_table_with_a_primary_key_is_verified_by_range(tmp_path, database):
+    database.execute_sql(CREATE_TOTALS)
+    write_job(tmp_path, database, [COLUMNS + PRIMARY_KEY])
+    run_lockstep(tmp_path, "run", "job.sql")
+    database.execute_sql("DELETE FROM totals WHERE window_end = '2025-01-01 00:00:30'")
+    run_lockstep(tmp_path, "verify", "job.sql", "--from", "2025-01-01 00:01:00")
+    report = run_lockstep(tmp_path, "verify", "job.sql", "--until", "2025-01-01 00:01:00", expected_status=1).stdout
+    assert "missing    2025-01-01 00:00:30" in report
+
+
 @pytest.mark.parametrize("edited_columns", [SWAPPED_COLUMNS, COLUMNS + PRIMARY_KEY])
 def test_columns_and_key_change_only_after_a_clean_stop(tmp_path, database, edited_columns):
     database.execute_sql(f"{CREATE_TOTALS}; ALTER TABLE totals ADD CONSTRAINT is_empty CHECK (false)")
