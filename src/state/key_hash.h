@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "types/column.h"
+#include "types/row_hash.h"
 
 namespace lockstep {
 
@@ -28,9 +28,5 @@ struct KeyGroupRange {
   }
   bool operator==(const KeyGroupRange& other) const = default;
 };
-
-// Sets hashes[row] for every row of one or more key columns. Equal keys (CompareKeys) have equal hashes.
-// The keys of one shard share their top bits, so a hash table must index with the low bits.
-void HashKeys(std::span<const ColumnPtr> key_columns, std::span<uint64_t> hashes);
 
 }  // namespace lockstep

@@ -9,7 +9,7 @@
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/spilled_batch.h"
 #include "formats/bulk_format.h"
-#include "state/key_hash.h"
+#include "types/row_hash.h"
 
 namespace lockstep {
 namespace {

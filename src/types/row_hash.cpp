@@ -1,4 +1,4 @@
-#include "state/key_hash.h"
+#include "types/row_hash.h"
 
 #include <algorithm>
 #include <bit>
