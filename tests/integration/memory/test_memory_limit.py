@@ -23,7 +23,8 @@ INDIVISIBLE_JOBS = [
     ("hot_join_key", "native", 800000),
     ("hot_session", "native", 800000),
     ("distinct_sum", "native", 800000),
-    ("reference_subtree", "native", 80000),
+    ("session_chain", "native", 450000),
+    ("session_chain", "reference", 80000),
 ]
 UNSPILLABLE_JOBS = [
     ("hot_join_key", "reference", 150000),

@@ -71,7 +71,7 @@ INDIVISIBLE_QUERIES = {
     "GROUP BY window_start, window_end",
     "distinct_sum": "SELECT SUM(DISTINCT bid_id), SUM(DISTINCT bid_id * fraud_score) FROM hourly "
     "GROUP BY window_start, window_end",
-    "reference_subtree": "SELECT MAX(bid_id), SUM(fraud_score) FROM TABLE(SESSION(TABLE first_bid PARTITION BY id, "
+    "session_chain": "SELECT MAX(bid_id), SUM(fraud_score) FROM TABLE(SESSION(TABLE first_bid PARTITION BY id, "
     f"DESCRIPTOR(event_time), INTERVAL '1' HOUR)) {BY_ID}",
     "list_aggregate": "SELECT HASH_CODE(LISTAGG(id)), SUM(fraud_score) FROM hourly GROUP BY window_start, window_end",
 }
