@@ -86,8 +86,8 @@ class LogEntry:
 class Listing:
     time: int
     sizes: dict[str, int]
-    # The parts with state of the last checkpoint; None if a later one replaced it before they were read.
-    state_keys: list[str] | None = dataclasses.field(default_factory=list)
+    # By key: the bytes of the last checkpoint's state blocks. None if it was replaced before they were read.
+    live_sizes: dict[str, int] | None = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass

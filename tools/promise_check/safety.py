@@ -22,6 +22,7 @@ MAX_RECONNECTION_DELAY_MS = 4000  # After the last failed sample: its timeout of
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
 MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
+FREE_DEAD_BYTES_PER_SHARD = 1 << 20
 
 
 def check_job_finished(run: RunRecord) -> Iterator[str]:
@@ -167,19 +168,42 @@ def check_store_size(run: RunRecord, publication_times: dict[int, int]) -> Itera
         counts = Counter(key.partition("/")[0] for key in listing.sizes)
         if counts["log"] > MAX_LOG_ENTRY_COUNT or counts["manifests"] > MAX_MANIFEST_COUNT:
             yield f"at {listing.time} the store has {counts['log']} log entries and {counts['manifests']} manifests"
-        if listing.state_keys is None:
+        if listing.live_sizes is None:
             continue
-        for key in listing.state_keys:
+        for key in listing.live_sizes:
             first_listing_times.pop(key, None)
-        for key in sorted(key for key in listing.sizes.keys() - listing.state_keys if key.startswith("parts/")):
+        for key in sorted(key for key in listing.sizes.keys() - listing.live_sizes if key.startswith("parts/")):
             shard, attempt_id, checkpoint_id = map(int, re.split("[-/]", key)[2:5])
             publication_time = part_publication_times.get((shard, attempt_id, checkpoint_id), 0)
             start_time = max(first_listing_times.setdefault(key, listing.time), publication_time)
             count = sum(save.attempt_id > attempt_id and start_time < save.seen_time < listing.time for save in saves)
             if count > MAX_OBSOLETE_CHECKPOINT_COUNT:
                 yield f"{key} has outlived {count} checkpoints of later attempts"
+    yield from check_dead_bytes(run)
     if run.settings.is_bounded:
         yield from (f"{key} remains after the job" for key in run.listings[-1].sizes if key.startswith("parts/"))
+
+
+def check_dead_bytes(run: RunRecord) -> Iterator[str]:
+    """The parts of earlier attempts that have state must shrink while they exceed twice the job's state."""
+    saves = [entry for entry, _ in run.get_saves()]
+    if 2 * (unread_count := sum(listing.live_sizes is None for listing in run.listings)) > len(run.listings):
+        yield f"the part indexes could not be read for {unread_count} of {len(run.listings)} listings"
+    start_time, min_retained_bytes = 0, math.inf
+    for listing in run.listings:
+        if not listing.live_sizes:
+            continue
+        attempt_id = max((save.attempt_id for save in saves if save.seen_time <= listing.time), default=0)
+        key_fields = {key: re.split("[-/]", key) for key in listing.live_sizes}
+        retained_bytes = sum(listing.sizes.get(key, 0) for key in key_fields if int(key_fields[key][3]) < attempt_id)
+        shard_count = len({fields[2] for fields in key_fields.values()})
+        max_bytes = 2 * sum(listing.live_sizes.values()) + shard_count * FREE_DEAD_BYTES_PER_SHARD
+        if retained_bytes <= max_bytes:
+            min_retained_bytes = math.inf
+        elif retained_bytes < min_retained_bytes:
+            start_time, min_retained_bytes = listing.time, retained_bytes
+        elif sum(start_time < save.seen_time < listing.time for save in saves) > MAX_OBSOLETE_CHECKPOINT_COUNT:
+            yield f"at {listing.time} earlier attempts retain {retained_bytes} bytes; the limit is {max_bytes}"
 
 
 def get_complete_watermark(sink: SinkRecord) -> float:

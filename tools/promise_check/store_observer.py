@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Iterator
 
 from .record import Checkpoint, Listing, LogEntry, Override
 from .store_reader import (
@@ -59,6 +60,15 @@ def parse_checkpoint(manifest: Fields, definition: Fields) -> Checkpoint:
     )
 
 
+def list_state_extents(index: Fields) -> Iterator[tuple[str, int, int]]:
+    """Yields the key, offset and size of each block of a PartIndex, and of each block's object."""
+    keys = [get_bytes(parse_fields(share), 1).decode() for share in index[700]]
+    for shard in map(parse_fields, index[1]):
+        for block in map(parse_fields, shard[6]):
+            for extent in (block, *map(parse_fields, block[701])):
+                yield keys[get_number(extent, 702) - 1], get_number(extent, 2), get_number(extent, 3)
+
+
 class StoreObserver:
     """Must be created before the job is submitted. Not thread-safe."""
 
@@ -83,8 +93,8 @@ class StoreObserver:
                 time.sleep(POLL_INTERVAL_SECONDS)
 
     def record_listing(self) -> None:
-        state_keys = self._read_state_keys()
-        self.listings.append(Listing(get_time_ms(), self._store.list_objects(), state_keys))
+        live_sizes = self._read_live_sizes()
+        self.listings.append(Listing(get_time_ms(), self._store.list_objects(), live_sizes))
 
     def read_overrides(self) -> list[Override]:
         overrides = []
@@ -99,14 +109,16 @@ class StoreObserver:
                 overrides.append(Override(partition, offset, kind, step, get_number(fields, 42)))
         return overrides
 
-    def _read_state_keys(self) -> list[str] | None:
-        keys: set[str] = set()
+    def _read_live_sizes(self) -> dict[str, int] | None:
+        extents: set[tuple[str, int, int]] = set()
         for extent in self._index_extents:
             if (part := self._store.read_object(get_bytes(extent, 1).decode())) is None:
                 return None
-            index = parse_fields(part[get_number(extent, 2) :][: get_number(extent, 3)])
-            keys.update(get_bytes(parse_fields(share), 1).decode() for share in index[700])
-        return sorted(keys)
+            extents.update(list_state_extents(parse_fields(part[get_number(extent, 2) :][: get_number(extent, 3)])))
+        live_sizes: dict[str, int] = {}
+        for key, _, size in extents:
+            live_sizes[key] = live_sizes.get(key, 0) + size
+        return live_sizes
 
     def _read_next_entry(self) -> bool:
         request_time = get_time_ms()

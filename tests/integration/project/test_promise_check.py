@@ -242,13 +242,15 @@ def test_bounded_job_may_leave_no_part_and_no_override():
     assert {"store_size", "overrides", "completeness", "finished"} <= check_record(run, [sink]).get_failed_checks()
 
 
-@pytest.mark.parametrize("has_state", [False, True])
-def test_only_a_part_with_state_may_outlive_its_attempt(has_state):
+@pytest.mark.parametrize(("live_bytes", "is_allowed"), [(None, False), (0, False), (3 << 20, False), (4 << 20, True)])
+def test_only_a_part_with_enough_state_may_outlive_its_attempt(live_bytes, is_allowed):
+    key = "parts/job-0/01-15000-0"
     run, sink = make_record()
     keep_obsolete_part(run, sink)
-    for listing in run.listings:
-        listing.state_keys = list(listing.sizes) if has_state else ["parts/job-0/02-15000-0"]
-    assert ("store_size" not in check_record(run, [sink]).get_failed_checks()) == has_state
+    live_sizes = None if live_bytes is None else {key if live_bytes else "parts/job-0/02-15000-0": live_bytes}
+    run.log.insert(2, make_save(27_900, 2, 23_000, 2))
+    run.listings[:2] = [Listing(time, {key: 8 << 20}, live_sizes) for time in (27_500, 30_500)]
+    assert ("store_size" not in check_record(run, [sink]).get_failed_checks()) == is_allowed
 
 
 @pytest.mark.parametrize(
