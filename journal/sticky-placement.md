@@ -22,7 +22,7 @@ Beyond three ranges for each node, the smallest go to a neighbour. 200 random jo
 | Moved for each change, in shares of one node | 1.07 | 1.38 | 1.47 | 0.99 |
 | Most ranges | 24 | 68 | 173 | 1,933 |
 
-The cost of these ranges in CPU time is not measured. The router sends a batch for each range, also in the first of two hops, where one for each node would do.
+The cost of these ranges in CPU time is not measured.
 
 ## Shared objects
 
@@ -62,15 +62,17 @@ Copies in memory were rejected for their RSS. A file that survives the process w
 
 `bench/run_recovery.py`, with five nodes of four threads, 2 million live events per second and MinIO in memory, on an idle machine with 32 AMD EPYC cores. Three alternating runs each, in seconds:
 
-| Million groups | Operation | Pause of 0.3.0 | Pause at `db65516a` |
-|---|---|---|---|
-| 36 | Kill | 0.8, 1.9, 1.6 | 0.7, 1.1, 1.0 |
-| 38 | Join | 0.6, 0.5, 0.7 | 0.2, 0.3, 0.2 |
-| 41 | SIGSTOP | 3.9, 3.8, 3.7 | 2.3, 3.5, 2.9 |
-| 43 | Join | 0.7, 1.0, 0.9 | 0.7, 0.1, 0.0 |
-| 45 | Leave | 0.1, 0.3, 0.2 | 0.2, 0.2, 0.1 |
+| Million groups | Operation | Pause of 0.3.0 | Pause at `2592abdb` | Target |
+|---|---|---|---|---|
+| 61 to 68 | Kill | 3.1, 2.7, 7.6 | 1.4, 1.2, 1.4 | 3 |
+| 70 | Join | 1.4, 1.7, 2.9 | 0.3, 0.1, 0.4 | 1 |
+| 72 | SIGSTOP | 4.1, 4.1, 4.6 | 3.1, 3.1, 2.8 | 6 |
+| 74 | Join | 2.6, 2.8, 3.9 | 0.2, 0.1, 0.0 | 1 |
+| 76 | Leave | 1.5, 1.1, 2.2 | 0.3, 0.8, 0.5 | 1 |
 
-Only the first run of the new binary was checked: its 118,019 sampled rows equal those of one process without faults. A store in memory favours the release.
+The release's third run competed for the host's CPUs. `2592abdb` also has other changes. At `db65516a`, with 36 to 46 million groups, the longest pauses were 1.1 s after a kill, 3.5 s after SIGSTOP
+and 0.7 s for a planned change, against 1.9, 3.9 and 1.0 s. In each comparison only the new binary's first run was checked: its 190,764 and 118,019 sampled rows equal those of one process without faults.
+A store in memory favours the release.
 A restored attempt first publishes the restored checkpoint, which can divide the gap of a planned change.
 
 ## Not built
@@ -81,6 +83,10 @@ fragment passes its operator to the next attempt, if the manifest names that nod
 For a join, the new owner would also have to build its tables ahead, and `Operator::Restore` cannot apply one snapshot on top of another.
 
 **Other operators.** Ranking, window joins, OVER and spilled fragments still upload their state after a restore: 45 to 80 MB for the first checkpoint of Vireo, against 9 MB for later ones. A `StateObject` is kept, but not preloaded.
+
+**Shared dead bytes.** A node accounts only for its own share of an inherited object, so it does not see the bytes that other owners have dropped.
+
+**Packed savepoints.** A savepoint has one object for each block, written one at a time, which is slow for thousands of small blocks.
 
 **Placement by load.** `PlaceKeyGroups` levels the sizes of ranges against the weights. Measured speeds can replace the weights, and `PlannedChange` then moves the difference without a change of members.
 
