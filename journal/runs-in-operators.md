@@ -81,7 +81,7 @@ are duplicates of uniform age; 5% of the join's are probes over 10 minutes. Only
 
 ## Next
 
-1. The temporal join is ported on the branch `runs-temporal`, with runs in which a key's last entry wins; that deletes `PagedMap`. It passed its memory, upgrade and
+1. The temporal join is ported in `experiments/unfinished/temporal-join-runs.patch`, with runs in which a key's last entry wins; that deletes `PagedMap`. It passed its memory, upgrade and
    equivalence tests and 186 fuzzed jobs, but no simulation has finished. At a limit of 16 MiB it took 13 CPU-s for 160,000 events. The
    suspected cause is that up to 1,024 left rows return before they are due, and are flushed again. Until then a chained temporal join spills by partition.
 2. Measure on an idle machine, from disk: `make bench-scale BENCH_OPTIONS='--only spill --spill-job deduplication --spill-job interval_join
