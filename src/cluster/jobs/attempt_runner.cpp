@@ -52,6 +52,13 @@ void CheckPlanIdentity(const PhysicalPlan& plan, const proto::Manifest& manifest
       FindDifference(manifest.identity(), identity).value_or("its release differs"));
 }
 
+// Checkpoints add to `sink_locations`, on which no plan depends. That must not replace the plan, because its connectors
+// hold what they have learned of their servers, such as Kafka's brokers and their outages.
+std::string SerializePlanInputs(proto::JobSpec spec) {
+  spec.clear_sink_locations();
+  return spec.SerializeAsString();
+}
+
 proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& part) {
   proto::PartSaved saved;
   saved.set_checkpoint_id(snapshot.checkpoint_id);
@@ -102,7 +109,7 @@ void AttemptRunner::Start() {
           throw JobError("malformed data: the manifest of attempt {} cannot be parsed", start.job().attempt_id());
         }
         const proto::Manifest& manifest = restoration.manifest;
-        std::string spec_bytes = manifest.spec().SerializeAsString();
+        std::string spec_bytes = SerializePlanInputs(manifest.spec());
         if (previous_plan.plan == nullptr || spec_bytes != previous_plan.spec_bytes) {
           restoration.compiled_plan = {std::move(spec_bytes), plan_provider(manifest.spec())};
         }

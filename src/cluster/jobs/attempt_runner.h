@@ -16,7 +16,7 @@
 
 namespace lockstep {
 
-// A job's plan, with the serialized JobSpec that it was compiled from.
+// A job's plan, with the serialized JobSpec that it was compiled from, except for `sink_locations`.
 struct CompiledPlan {
   std::string spec_bytes;
   std::shared_ptr<const PhysicalPlan> plan;

@@ -268,3 +268,28 @@ def test_partitions_are_listed_without_the_only_bootstrap_server(require_microma
                 driver.grow_topic(topic, 2)
                 driver.produce(topic, make_messages([1], 2))
                 wait_for_ids(job, tmp_path, 2)
+
+
+@pytest.mark.parametrize("kills_leader", [False, True], ids=["follower", "leader"])
+def test_cluster_recovers_without_the_only_bootstrap_server(require_micromamba, tmp_path, kills_leader):
+    settings = {"broker.heartbeat.interval.ms": 500, "broker.session.timeout.ms": 3000}
+    with KafkaCluster(tmp_path / "kafka", broker_count=3, settings=settings) as kafka:
+        first_server, _, other_servers = kafka.get_bootstrap_servers().partition(",")
+        with KafkaDriver(other_servers) as driver, start_node(tmp_path) as leader:
+            topic = create_topic(driver, 2)  # Each node reads a partition, and so learns of the other brokers.
+            driver.produce(topic, make_messages([0, 1], 2))
+            write_job(tmp_path, get_table_options(kafka, topic) | {"properties.bootstrap.servers": first_server})
+            wait_for_nodes(tmp_path, 1)
+            with start_node(tmp_path) as follower:
+                wait_for_nodes(tmp_path, 2)
+                submit_job(tmp_path, "job.sql")
+                wait_for_ids(leader, tmp_path, 2)
+                kafka.brokers[0].stop()
+                wait_until(
+                    lambda: all(0 not in entry["in_sync"] for entry in driver.describe_partitions(topic)),
+                    "the failover",
+                )
+                killed_node, remaining_node = (leader, follower) if kills_leader else (follower, leader)
+                killed_node.process.kill()
+                driver.produce(topic, make_messages([2, 3], 2))
+                wait_for_ids(remaining_node, tmp_path, 4)
