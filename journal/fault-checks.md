@@ -262,3 +262,45 @@ No run passed all three of those checks. Every other check passed in every run, 
   2. A pause ends, in the record, at the last sample that found the record unreadable. That is up to 100 ms early. The 4 reports of the last run exceed the limit by 16 ms.
 
 Both corrections make the check accept more, so they need an independent review, and the checker has neither.
+
+## Tracing the reported overrides
+
+Three more bounded runs had the same setup, with a broker session timeout of 3 s. In the last two, the recorder also logged the request time, the response time and the
+result of every sample. That log changes no verdict. All received rows equalled the reference's, in window order.
+
+| Seed | Commit | Stream | Reports | Step at most 200 ms after the first response that showed the record | At most 1.2 s | Later |
+|---|---|---|---|---|---|---|
+| 99232358 | 776b9b40 | 720 s | 5 | | | |
+| 48037219 | aba3e480 | 420 s | 122 | 121 | 1 | 0 |
+| 215541670 | 71862b52 | 420 s | 570 | 436 | 126 | 8 |
+
+- The first group is an error of the record, which ends a pause at the request time of the last sample that found the record unreadable.
+- In the second, the check is stricter than the engine. `RaiseClockToReadableTime` ends an outage when the *node* reads the record, and the check allows one tick for that.
+  A fetch interval, a metadata lookup and the load can exceed it. These reports were not traced one by one.
+- The 8 records of the third were appended 511 ms before their broker was killed. The check assumes that a node fetches a record within 500 ms.
+
+The first run has no such log, so its 5 reports are attributed by their times:
+
+| Partition and offset | Event | Evidence |
+|---|---|---|
+| 216 at 4448; 80 at 4795 | The first append after a broker's kill | The record was still unreadable 274 and 303 ms before the step, and the limit is 200 ms. Later samples, requested 141 and 41 ms before it, found it readable. |
+| 161 at 6561; 201 at 14397; one more at that step | Kafka's automatic election of preferred leaders | The first guess was the node that was killed 7 s earlier. But the records were appended about 100 ms before fetches failed with `FENCED_LEADER_EPOCH`, and the two named partitions then had nothing new to read for 1.7 s. That is below the sampler's timeout. |
+
+A replay without those 5 overrides has the same 1,359 late records. Of 128,648 rows, one differs, in the last digit of a DOUBLE average.
+
+`input_rate` failed because `ProduceVireoBids` sends at most about 200 ms of the stream in each synchronous round trip. Once a round trip takes longer, its lag grows without a bound.
+
+### The sampler queues behind itself
+
+`Recorder.java` requests the high watermarks every 100 ms, without waiting for the previous response. With a slow broker the requests queue in the client, and then time out although the broker
+responds. `precedes_outage` takes each such sample for an outage. Two corrections were reviewed, and both were rejected for that reason.
+
+| Correction | Gain | Why it was rejected |
+|---|---|---|
+| A sample that takes 1 s counts as an outage (`short-outages.patch`, now deleted). | It explains 73 of the 122 reports. Their partitions really had no response for 1 s. | During 3,452 of the 4,631 such samples, the partition was never 1 s without a response. It accepts 66 planted raises of punctual records, which the check rejects. |
+| `precedes_outage` considers every pause that begins within 500 ms of the record, and not only the first with a failed sample. | It matches the documented method, and passes the record below. | That record's outage is an artifact of the sampler. It accepts 4,775 more planted raises there. |
+
+`test_promises_hold_when_the_leader_is_killed` failed in 1 of 3 runs, at a load of over 200, in `overrides` and not in `store_size` as was suspected. A record's clock was raised by 1,024 ms.
+The samples failed for 28 s of that run, while appends continued. `ReadDelayTimer` fits that raise if a fetch took 1 s, but the record cannot confirm it. This failure is not fixed.
+
+Next: keep one request in flight for each broker, record the intervals without a response and both bounds of the time at which a record became readable, and plant raises in a new record.
