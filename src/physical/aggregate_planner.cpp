@@ -119,8 +119,8 @@ class AggregatePlanner {
         AddOperator(fmt::format("Combine {} accumulators in slices of {} ms{}", plan->levels[0].layout->specs().size(),
                                 fmt::join(lengths, ", "), group.roll_ups.empty() ? "" : ", and roll up to fewer keys"),
                     std::move(step));
-    std::vector<StreamId> partials;
-    for (int index = 0; index < std::ssize(aggregates); ++index) partials.push_back({node_index, index});
+    std::vector<StreamId> partials(aggregates.size());
+    for (int index = 0; index < std::ssize(aggregates); ++index) partials[index] = {node_index, index};
     for (const auto& [level, owner_plan] : owner_plans) {
       const int owner_index = PlanOwnerCombiner({node_index, level->shared_output_index}, owner_plan,
                                                 aggregates[level->outputs.front().output_index]);

@@ -127,7 +127,8 @@ void MergeRuns(std::span<RoutedBatch> batches, size_t call_row_count, ProcessFun
       const RoutedBatch& batch = batches[end->batch_index];
       if (end->is_first) extra_weight += batch.GetWeightedRowCount() - batch.row_count();
       row_count += end->run.row_count;
-    } while (++end != parts.end() && (row_count + extra_weight < call_row_count || continues_key(end[-1], *end)));
+      ++end;
+    } while (end != parts.end() && (row_count + extra_weight < call_row_count || continues_key(end[-1], *end)));
 
     BatchBuilder builder(row_count);
     for (; next != end; ++next) {
