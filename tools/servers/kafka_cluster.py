@@ -171,7 +171,8 @@ class KafkaCluster:
         command = self._build_java_command("-XX:TieredStopAtLevel=1", "kafka.tools.StorageTool", *arguments)
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if result.returncode != 0:
-            raise RuntimeError(f"formatting Kafka node {node_id} failed:\n{result.stdout}{result.stderr}")
+            output = result.stdout + result.stderr
+            raise RuntimeError(f"formatting Kafka node {node_id} failed with status {result.returncode}:\n{output}")
         command = self._build_java_command(*self._java_options, "kafka.Kafka", str(settings_path))
         return ServerProcess(command, self.directory / f"node-{node_id}.log", "Kafka Server started")
 
