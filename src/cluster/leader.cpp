@@ -355,7 +355,9 @@ void Leader::VisitPlans(
 }
 
 ClusterStatus Leader::GetStatus() const {
-  ClusterStatus status{.term = log_.entry().term(), .members = membership_.members()};
+  ClusterStatus status{.term = log_.entry().term()};
+  // Before the term's first view no node is a member, as /readyz reports.
+  if (view_) status.members = membership_.members();
   for (const proto::JobRecord& record : log_.entry().jobs()) {
     JobStatus& job = status.jobs.emplace_back(GetCoordinatorStatus(record));
     if (const auto monitor = monitors_.find(record.name()); monitor != monitors_.end()) monitor->second.AddFigures(job);

@@ -1,5 +1,6 @@
 """The status page in Chromium while nodes, brokers and producers fail."""
 
+import json
 import re
 import signal
 import socket
@@ -37,6 +38,14 @@ def start_nodes(stack, directory, node_count):
         stack.enter_context(start_node(directory))
     wait_for_nodes(directory, node_count)
     return leader.process, url
+
+
+def test_node_is_ready_once_the_status_lists_it(tmp_path):
+    with start_node(tmp_path) as node:
+        node.wait_until(lambda: "its API at" in node.read_log(), "the address of the API")
+        url = re.search(r"its API at (\S+)", node.read_log())[1]
+        node.wait_until(lambda: json.loads(send_request(url, "GET", "/api/v1/status")[1]).get("nodes"), "a listed node")
+        assert send_request(url, "GET", "/readyz")[0] == 200
 
 
 def test_paused_leader_is_out_of_date_before_the_request_times_out(page, tmp_path):
