@@ -265,7 +265,7 @@ Both corrections make the check accept more, so they need an independent review,
 
 ## Tracing the reported overrides
 
-Three more bounded runs had the same setup, with a broker session timeout of 3 s. In the last two, the recorder also logged the request time, the response time and the
+Four more bounded runs had the same setup, with a broker session timeout of 3 s. In the last three, the recorder also logged the request time, the response time and the
 result of every sample. That log changes no verdict. All received rows equalled the reference's, in window order.
 
 | Seed | Commit | Stream | Reports | Step at most 200 ms after the first response that showed the record | At most 1.2 s | Later |
@@ -273,11 +273,13 @@ result of every sample. That log changes no verdict. All received rows equalled 
 | 99232358 | 776b9b40 | 720 s | 5 | | | |
 | 48037219 | aba3e480 | 420 s | 122 | 121 | 1 | 0 |
 | 215541670 | 71862b52 | 420 s | 570 | 436 | 126 | 8 |
+| 900243311 | 7f2cc6c7 | 420 s | 22 | 21 | 0 | 1 |
 
 - The first group is an error of the record, which ends a pause at the request time of the last sample that found the record unreadable.
 - In the second, the check is stricter than the engine. `RaiseClockToReadableTime` ends an outage when the *node* reads the record, and the check allows one tick for that.
   A fetch interval, a metadata lookup and the load can exceed it. These reports were not traced one by one.
-- The 8 records of the third were appended 511 ms before their broker was killed. The check assumes that a node fetches a record within 500 ms.
+- In the third, 8 records were appended 511 ms before their broker was killed. The check assumes that a node fetches a record within 500 ms.
+  The other preceded 1.4 s without a response, while its broker stopped.
 
 The first run has no such log, so its 5 reports are attributed by their times:
 
