@@ -78,7 +78,7 @@ class GeneratorSession final : public SourceSession {
     }
     const auto create_reader = [&]<typename Partition>(Partition records) -> std::unique_ptr<PartitionReader> {
       return std::make_unique<Reader<Partition>>(*this, parameters, std::move(records), partition_index, position,
-                                                 parameters.start_ms - start_wall_ms, std::move(on_readable));
+                                                 start_wall_ms, std::move(on_readable));
     };
     const double rate = rates_[partition_index];
     return billing_table_ ? create_reader(BillingPartition(parameters, *billing_table_, partition_index, rate))
@@ -90,13 +90,16 @@ class GeneratorSession final : public SourceSession {
   class Reader final : public PartitionReader {
    public:
     Reader(GeneratorSession& session, const VireoParameters& parameters, Partition partition, int partition_index,
-           const ReadPosition& position, int64_t clock_offset_ms, Task on_readable)
+           const ReadPosition& position, int64_t start_wall_ms, Task on_readable)
         : session_(session),
           partition_index_(partition_index),
           partition_(std::move(partition)),
           end_ms_(parameters.end_ms),
           start_offset_(position.offset),
-          clock_offset_ms_(clock_offset_ms),
+          clock_offset_ms_(parameters.start_ms - start_wall_ms),
+          timestamp_shift_ms_(start_wall_ms == 0 ? 0
+                                                 : FloorDivide(-clock_offset_ms_, session.tick_interval_ms_) *
+                                                       session.tick_interval_ms_),
           on_readable_(std::move(on_readable)) {
       if (!position.resume_token.empty())
         partition_.Restore(ByteReader(position.resume_token).Read<typename Partition::State>());
@@ -134,15 +137,12 @@ class GeneratorSession final : public SourceSession {
       ByteWriter(chunk->resume_token).Write(partition_.state());
       chunk->records.reserve(max_bytes / 256 + 1);
       chunk->append_timestamps.reserve(chunk->records.capacity());
-      // In real time the timestamps are wall times. A shift by whole ticks keeps the order independent of the start.
-      const int64_t tick_ms = session_.tick_interval_ms_;
-      const int64_t shift_ms = session_.waker_.joinable() ? FloorDivide(-clock_offset_ms_, tick_ms) * tick_ms : 0;
       char* output = chunk->buffer.Allocate(max_bytes + Partition::kMaxRecordSize);
       const char* limit = output + max_bytes;
       do {
         const int64_t offset = partition_.state().offset;
         const char* bid = output;
-        chunk->append_timestamps.push_back(partition_.GetNextArrivalMs() + shift_ms);
+        chunk->append_timestamps.push_back(partition_.GetNextArrivalMs() + timestamp_shift_ms_);
         output = partition_.WriteNextRecord(output);
         chunk->records.push_back({{bid, output}, offset});
       } while (output < limit && partition_.GetNextArrivalMs() < end_ms);
@@ -158,6 +158,9 @@ class GeneratorSession final : public SourceSession {
     const int64_t end_ms_;
     const int64_t start_offset_;
     const int64_t clock_offset_ms_;  // Arrival time minus wall time.
+    // A job that started in real time has wall times as timestamps, also once 'real-time' is off. A shift by whole
+    // ticks keeps the order independent of the start.
+    const int64_t timestamp_shift_ms_;
     const Task on_readable_;
   };
 
@@ -232,7 +235,8 @@ VireoParameters ReadParameters(OptionReader& options) {
   return parameters;
 }
 
-// A partition's descriptor is the parameters, followed by the wall time at which the job first listed it.
+// A partition's descriptor is the parameters, followed by the wall time at which the job first listed it, or by 0 if
+// 'real-time' was off then.
 class GeneratorSource final : public Source {
  public:
   explicit GeneratorSource(const ConnectorContext& context)
@@ -262,7 +266,10 @@ class GeneratorSource final : public Source {
       throw JobError("the generator of table '{}' now has {}but the job started with {}", table_->name, identity,
                      known.front().descriptor.substr(0, known.front().descriptor.rfind(' ')));
     }
-    if (!known.empty()) return known;
+    if (!known.empty()) {
+      if (known.front().descriptor.ends_with(" 0") == is_real_time_) ValidatePacingChange();
+      return known;
+    }
     const std::string descriptor = identity + std::to_string(is_real_time_ ? GetWallTimeMs() : 0);
     std::vector<PartitionInfo> partitions;
     for (const double rate : ComputeRates(parameters_, billing_table_)) {
@@ -282,6 +289,16 @@ class GeneratorSource final : public Source {
   }
 
  private:
+  // 'real-time' selects the outlier rule of a topic. Neither rule finds a generated record at the default threshold.
+  void ValidatePacingChange() const {
+    const int64_t threshold_ms = watermark_options_.outlier_threshold_ms;
+    if (threshold_ms == 0 || threshold_ms >= WatermarkOptions().outlier_threshold_ms) return;
+    throw JobError(
+        "'real-time' of table '{}' cannot change, because with a 'scan.watermark.outlier-threshold' of {} ms it "
+        "decides which records are outliers; set it to '{}' again",
+        table_->name, threshold_ms, !is_real_time_);
+  }
+
   const TablePtr table_;
   const RecordSkips skips_;
   const VireoParameters parameters_;
