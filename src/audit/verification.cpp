@@ -397,7 +397,7 @@ void ReleaseReplacedRows(const PhysicalPlan& plan, SinkRows& sink, std::map<int,
     if (!extract_key || !query.NeedsOrderedPublication()) continue;
     ExpectedRows& rows = expected.at(query_index);
     const std::vector<bool> is_replaced = FindReplacedRows(rows.rows, sink.committed_rows, [&](std::string_view row) {
-      return extract_key(row.substr(0, row.rfind('\n')));
+      return extract_key(row.substr(0, row.rfind('\n')), row.substr(row.rfind('\n') + 1));
     });
     for (std::vector<bool>* flags : {&rows.is_required, &rows.is_saved}) {
       for (size_t index = 0; index < flags->size(); ++index)

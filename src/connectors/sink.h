@@ -24,8 +24,9 @@ struct SinkProperties {
   bool stores_attributes = false;
   // SinkReader::ReadCommitted returns this table's columns, even of rows that another declaration has written.
   bool reads_declared_columns = false;
-  // Set if the destination keeps only the last row of each key. It takes a payload of the SinkReader.
-  std::function<std::string(std::string_view payload)> extract_primary_key;
+  // Set if a row replaces the earlier one with its key. It takes a row of the SinkReader, which reads a key's rows in
+  // their order if it still has several.
+  std::function<std::string(std::string_view payload, std::string_view attributes)> extract_primary_key;
   // Each checkpoint with rows must be recorded in the destination, once for all shards, before they publish it.
   bool records_checkpoints = false;
   // The destination cannot tell what it has received, so the job's store must record it.

@@ -126,6 +126,10 @@ class SignaturePrinter {
                        FormatColumn(deduplicate.time_column));
   }
 
+  // Format 1 has no state of these two.
+  std::string operator()(const GroupAggregateNode& /*aggregate*/) const { return "GroupAggregate"; }
+  std::string operator()(const TopNNode& /*top*/) const { return "TopN"; }
+
   std::string operator()(const WindowJoinNode& join) const {
     return fmt::format("WindowJoin {} left {} right {}", FormatCondition(join.condition),
                        FormatAttachedWindow(join.left_window), FormatAttachedWindow(join.right_window));

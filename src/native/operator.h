@@ -83,8 +83,8 @@ class Operator {
   // spilled state then stays on disk, and lets the watermark pass, until something is due. `rows` can be empty.
   virtual int64_t ComputeEarliestDueTime(size_t /*input_index*/, const Batch& /*rows*/) const { return kMinWatermark; }
 
-  // An operator that only combines rows ahead of an exchange emits all that it holds, and has no snapshot. The runtime
-  // calls this before each checkpoint and under memory pressure.
+  // The runtime calls this before each checkpoint. An updating operator emits the rows that have changed. One that only
+  // combines rows ahead of an exchange emits all that it holds, also under memory pressure, and has no snapshot.
   virtual void Flush(OperatorOutput& /*output*/) {}
 
   // Moves values of single groups that have at least about `min_bytes` into pages, if it can. The runtime calls this

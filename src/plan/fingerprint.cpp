@@ -87,9 +87,7 @@ class OperationHasher {
     const auto& [window, key_columns, sort_columns, first_rank, last_rank, sorts_by_event_time] = node;
     builder_.Add("window top-n", key_columns, first_rank, last_rank);
     AddWindow(window);
-    for (const auto& [column, is_descending, has_nulls_first] : sort_columns) {
-      builder_.Add(column, is_descending, has_nulls_first);
-    }
+    AddSortColumns(sort_columns);
   }
 
   void operator()(const WindowDeduplicateNode& node) {
@@ -102,6 +100,18 @@ class OperationHasher {
     const auto& [key_columns, time_column, state_ttl_ms] = node;
     builder_.Add("deduplicate", key_columns, time_column);
     if (const int64_t ttl_ms = state_ttl_ms.value_or(0); ttl_ms != 0) builder_.Add("state ttl", ttl_ms);
+  }
+
+  void operator()(const GroupAggregateNode& node) {
+    const auto& [key_columns, aggregates] = node;
+    builder_.Add("group aggregate", key_columns);
+    AddAggregates(aggregates);
+  }
+
+  void operator()(const TopNNode& node) {
+    const auto& [key_columns, sort_columns, first_rank, last_rank, keeps_last] = node;
+    builder_.Add("top-n", key_columns, first_rank, last_rank, keeps_last);
+    AddSortColumns(sort_columns);
   }
 
   void operator()(const WindowJoinNode& node) {
@@ -125,6 +135,12 @@ class OperationHasher {
   }
 
  private:
+  void AddSortColumns(const std::vector<SortColumn>& sort_columns) {
+    for (const auto& [column, is_descending, has_nulls_first] : sort_columns) {
+      builder_.Add(column, is_descending, has_nulls_first);
+    }
+  }
+
   void AddAggregates(const std::vector<AggregateCall>& aggregates) {
     for (const auto& [function, argument_column, filter_column, is_distinct, delimiter, result_type, key_replacement] :
          aggregates) {

@@ -194,13 +194,29 @@ struct TemporalJoinNode {
   int tombstone_column = -1;  // A BOOLEAN column of the right input, or -1.
 };
 
+// Section 17: GROUP BY without a window. It updates (plan/updating_results.h). Outputs the keys and the aggregates.
+struct GroupAggregateNode {
+  std::vector<int> key_columns;
+  std::vector<AggregateCall> aggregates;
+};
+
+// Section 17: Top-N without a window. It updates. Outputs the input columns and the BIGINT rank.
+struct TopNNode {
+  std::vector<int> key_columns;
+  std::vector<SortColumn> sort_columns;
+  int64_t first_rank = 1;
+  int64_t last_rank = 1;
+  // Keep-last deduplication: the only sort column is an event time, with NULL as 0, and the later row wins a tie.
+  bool keeps_last = false;
+};
+
 struct LogicalNode;
 using LogicalNodePtr = std::shared_ptr<const LogicalNode>;
 
 struct LogicalNode {
   std::variant<ScanNode, CalcNode, UnionNode, WindowAssignNode, WindowAggregateNode, WindowTopNNode,
                WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode, UnnestNode, OverAggregateNode,
-               TemporalJoinNode>
+               TemporalJoinNode, GroupAggregateNode, TopNNode>
       operation;
   std::vector<LogicalNodePtr> inputs;
   Schema schema;  // Of the output.
@@ -217,7 +233,7 @@ struct Query {
   LogicalNodePtr root;
   SqlLocation location;
   LogicalNodePtr unfiltered_root;  // The root without the filters of plan/result_bounds.h.
-  // The key of an upsert sink, if several windows write one key and so must be published in their order. Else empty.
+  // The key of an upsert sink, if several rows can have one key and so must be published in order. Else empty.
   std::set<int> ordered_key_columns;
   bool has_hoisted_conditions = false;  // QueryStart::hoisted_conditions have been applied to `root`.
   std::vector<Refusal> refusals;        // See plan/refusals.h. Neither execution nor any fingerprint depends on them.

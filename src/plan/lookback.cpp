@@ -119,6 +119,9 @@ class LookbackTracer {
     TraceInputs(rows);
   }
 
+  void operator()(const GroupAggregateNode& /*aggregate*/) const { TraceWholeInput("an aggregation without a window"); }
+  void operator()(const TopNNode& /*top_n*/) const { TraceWholeInput("a ROW_NUMBER without a window"); }
+
   void operator()(const OverAggregateNode& over) const {
     RequiredRows rows = ChangeColumn(rows_, 0, over.time_column)
                             .ExtendBy(over.frame.is_rows ? 0 : over.frame.preceding.value_or(0), over.time_column);
@@ -155,6 +158,13 @@ class LookbackTracer {
   }
 
  private:
+  // An updating result has no time, so no bound on the results bounds its input.
+  void TraceWholeInput(const char* operator_name) const {
+    RequiredRows rows = rows_.WithColumn(-1);
+    rows.lookback.unbounded_operator = operator_name;
+    TraceInputs(rows);
+  }
+
   static constexpr int64_t kMaxHorizonMs = int64_t{1} << 60;  // So that no event time overflows.
 
   LookbackTracer(const LogicalNode& node, const RequiredRows& rows, std::map<int, RequiredInput>& inputs)

@@ -86,12 +86,8 @@ class NodePrinter {
   }
 
   std::string operator()(const WindowTopNNode& top) const {
-    const auto format = [&](const SortColumn& sort) {
-      return fmt::format("{} {} NULLS {}", FormatColumn(sort.column), sort.is_descending ? "DESC" : "ASC",
-                         sort.has_nulls_first ? "FIRST" : "LAST");
-    };
     return fmt::format("WindowTopN {} by {} order [{}] ranks {} to {}", FormatAttachedWindow(top.window),
-                       FormatColumns(top.key_columns), FormatList(top.sort_columns, format), top.first_rank,
+                       FormatColumns(top.key_columns), FormatSortColumns(top.sort_columns), top.first_rank,
                        top.last_rank);
   }
 
@@ -106,6 +102,20 @@ class NodePrinter {
     return fmt::format("Deduplicate by {} keep first on {}{}", FormatColumns(deduplicate.key_columns),
                        FormatColumn(deduplicate.time_column),
                        ttl_ms != 0 ? fmt::format(" with a TTL of {} ms", ttl_ms) : "");
+  }
+
+  std::string operator()(const GroupAggregateNode& aggregate) const {
+    return fmt::format("GroupAggregate by {} [{}]", FormatColumns(aggregate.key_columns),
+                       FormatList(aggregate.aggregates, [&](const AggregateCall& call) { return FormatCall(call); }));
+  }
+
+  std::string operator()(const TopNNode& top) const {
+    if (top.keeps_last) {
+      return fmt::format("Deduplicate by {} keep last on {}", FormatColumns(top.key_columns),
+                         FormatColumn(top.sort_columns.at(0).column));
+    }
+    return fmt::format("TopN by {} order [{}] ranks {} to {}", FormatColumns(top.key_columns),
+                       FormatSortColumns(top.sort_columns), top.first_rank, top.last_rank);
   }
 
   std::string operator()(const WindowJoinNode& join) const {
@@ -141,6 +151,14 @@ class NodePrinter {
   }
 
  private:
+  std::string FormatSortColumns(const std::vector<SortColumn>& sort_columns) const {
+    const auto format = [&](const SortColumn& sort) {
+      return fmt::format("{} {} NULLS {}", FormatColumn(sort.column), sort.is_descending ? "DESC" : "ASC",
+                         sort.has_nulls_first ? "FIRST" : "LAST");
+    };
+    return FormatList(sort_columns, format);
+  }
+
   std::string FormatColumn(size_t column, size_t input_index = 0) const {
     // A join's residual numbers the right columns after the left ones.
     while (column >= node_.inputs.at(input_index)->schema.size()) column -= node_.inputs[input_index++]->schema.size();

@@ -68,6 +68,17 @@ class NodeVerifier {
     VerifyShape(1, input_);
   }
 
+  void operator()(const GroupAggregateNode& aggregate) const {
+    VerifyShape(1, AppendAggregates(GetColumns(aggregate.key_columns), aggregate.aggregates));
+  }
+
+  void operator()(const TopNNode& top) const {
+    GetColumns(top.key_columns);
+    for (const SortColumn& sort_column : top.sort_columns) GetColumn(sort_column.column);
+    if (top.keeps_last) VerifyTime(top.sort_columns.at(0).column);
+    VerifyShape(1, input_, 1);
+  }
+
   void operator()(const OverAggregateNode& over) const {
     VerifyTimeAndKeys(over);
     Schema output = AppendAggregates(input_, over.aggregates);

@@ -157,6 +157,16 @@ void VisitStoredFields(TemporalJoinNode& node, const auto& visit) {
   visit(condition, left_time_column, right_time_column, version_rule, tombstone_column);
 }
 
+void VisitStoredFields(GroupAggregateNode& node, const auto& visit) {
+  auto& [key_columns, aggregates] = node;
+  visit(key_columns, aggregates);
+}
+
+void VisitStoredFields(TopNNode& node, const auto& visit) {
+  auto& [key_columns, sort_columns, first_rank, last_rank, keeps_last] = node;
+  visit(key_columns, sort_columns, first_rank, last_rank, keeps_last);
+}
+
 void VisitStoredFields(LogicalNode& node, const auto& visit) {
   auto& [operation, inputs, schema, location] = node;
   visit(operation, inputs, schema, location);

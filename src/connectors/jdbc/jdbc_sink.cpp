@@ -72,7 +72,9 @@ std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context) {
   SinkProperties properties{.reads_declared_columns = true, .staged_layout = DescribeStagedLayout(*options)};
   if (!options->key_columns.empty()) {
     properties.partitioner = std::make_shared<PrimaryKeyPartitioner>(options->key_columns);
-    properties.extract_primary_key = std::bind_front(&ExtractPrimaryKey, options->key_columns);
+    properties.extract_primary_key = [options](std::string_view line, std::string_view /*attributes*/) {
+      return ExtractPrimaryKey(options->key_columns, line);
+    };
   }
   return std::make_shared<Sink>(
       std::move(properties),

@@ -273,7 +273,7 @@ ColumnFacts DeriveColumnFacts(const Operation& operation, const LogicalNode& nod
     }
   } else if constexpr (requires { operation.aggregates; }) {
     const ColumnFacts input_facts = facts;
-    if constexpr (std::is_same_v<Operation, WindowAggregateNode>) {
+    if constexpr (!std::is_same_v<Operation, OverAggregateNode>) {
       facts.clear();
       for (const int column : operation.key_columns) facts.push_back(input_facts[column]);
     }

@@ -78,6 +78,7 @@ struct AggregateRelation {
   bool may_keep_unused_terms = false;  // Flink may keep one that changes the cheapest form of the others.
   bool has_uncertain_slicing = false;  // Flink's cost estimates decide whether this aggregate assigns its windows.
   int expanded_key_count = 0;          // For one of several grouping sets: the number of keys in all of them.
+  bool has_ttl_hint = false;
 };
 
 struct RankKey {

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "plan/logical_plan.h"
+
+// An updating node reads rows that are only appended, and outputs rows of which each replaces the earlier one with its
+// key: the grouping key, or the partition key and the rank. It never deletes a row, and no watermark affects it. Only a
+// Calc can be above it. An engine may merge the changes of a key (docs/updating-results.md).
+namespace lockstep {
+
+inline bool IsUpdatingNode(const LogicalNode& node) {
+  return std::holds_alternative<GroupAggregateNode>(node.operation) || std::holds_alternative<TopNNode>(node.operation);
+}
+
+// Returns the first node from `root` down that is no Calc.
+inline const LogicalNode& SkipCalcs(const LogicalNode& root) {
+  return std::holds_alternative<CalcNode>(root.operation) ? SkipCalcs(*root.inputs.front()) : root;
+}
+
+inline bool HasUpdatingResult(const LogicalNode& root) { return IsUpdatingNode(SkipCalcs(root)); }
+
+}  // namespace lockstep
