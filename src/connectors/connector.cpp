@@ -126,8 +126,8 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
                                    connectors.snapshot_store};
     const bool is_sink = sink_tables.contains(table_index);
     if (const auto key = table->options.find(GetPartitionKeyOption(0));
-        key != table->options.end() && (is_source || options.FindString("connector") != "filesystem")) {
-      throw PlanError(key->second.location, "PARTITIONED BY is supported only for writing to the filesystem connector");
+        key != table->options.end() && options.FindString("connector") != "filesystem") {
+      throw PlanError(key->second.location, "PARTITIONED BY is supported only for the filesystem connector");
     }
     if (is_source) {
       connectors.sources[table_index] = CreateConnector(ListSourceFactories(), "source", context);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "connectors/filesystem/connect_archive.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "plan/option_reader.h"
 
@@ -49,6 +50,16 @@ std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::
     return std::ranges::find(listing, partition.name, &PartitionInfo::name) != listing.end();
   };
   if (std::ranges::none_of(replayed, is_listed)) return listing;
+  if (IsConnectArchive(table)) {
+    for (const ReplayedPartition& partition : replayed) {
+      const bool had_rows = !partition.row_counts.empty() && partition.row_counts.rbegin()->second > 0;
+      if (!had_rows && !is_listed(partition)) listing.push_back({partition.name});
+      if (had_rows)
+        std::erase_if(listing, [&](const PartitionInfo& info) {
+          return info.name == partition.name && ArchiveDescriptor::Parse(info.descriptor).file_count == 0;
+        });
+    }
+  }
   const bool has_moving_start = HasMovingStart(table);
   const std::string startup_position = GetStartupPosition(table);
   auto next = listing.begin();
@@ -60,7 +71,11 @@ std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::
           table.name, name, next - listing.begin());
     }
     std::rotate(next, found, found + 1);
-    if (has_moving_start || (!startup_position.empty() && startup_position == job_startup_position)) {
+    if (IsConnectArchive(table)) {
+      ArchiveDescriptor descriptor = ArchiveDescriptor::Parse(next->descriptor);
+      descriptor.start_offset = start_offset;
+      next->descriptor = descriptor.ToString();
+    } else if (has_moving_start || (!startup_position.empty() && startup_position == job_startup_position)) {
       next->descriptor = KafkaPartition::FromInfo(*next).WithStartOffset(start_offset).ToInfo().descriptor;
     }
     ++next;

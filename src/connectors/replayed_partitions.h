@@ -26,8 +26,8 @@ std::vector<ReplayedPartition> DescribeReplayedPartitions(const TableDefinition&
                                                           const std::vector<PartitionInfo>& partitions);
 
 // Returns a first `listing` of `table` with `replayed` in front. They start at their offsets if the table's startup
-// mode is 'group-offsets' or 'latest-offset', or if it has their `startup_position`. A listing with none of their
-// names, as of an archive, stays as it is. Throws JobError if it has only some.
+// mode is 'group-offsets' or 'latest-offset', if it has their `startup_position`, or if it is an archive of Kafka
+// Connect. A listing with none of their names, as of other files, stays as it is. Throws JobError if it has only some.
 std::vector<PartitionInfo> ArrangePartitions(const TableDefinition& table, std::vector<PartitionInfo> listing,
                                              const std::vector<ReplayedPartition>& replayed);
 

@@ -18,9 +18,9 @@ class BulkDecoder final : public Decoder {
  public:
   explicit BulkDecoder(std::vector<FieldPath> fields) : fields_(std::move(fields)) {}
 
-  void SetBulkRows(const Batch& rows, int64_t first_offset) override {
+  void SetBulkRows(const Batch& rows, std::span<const Record> records) override {
     rows_ = &rows;
-    first_offset_ = first_offset;
+    records_ = records;
   }
 
   DecodedRows Decode(std::span<const Record> records) override {
@@ -33,7 +33,7 @@ class BulkDecoder final : public Decoder {
     }
     if (records.size() != rows.row_count) {
       std::vector<uint32_t> row_indexes;
-      for (const Record& record : records) row_indexes.push_back(record.offset - first_offset_);
+      for (const Record& record : records) row_indexes.push_back(FindRecordIndex(records_, record.offset));
       rows = TakeRows(rows, row_indexes);
     }
     auto positions = std::make_shared<Column>(DataType{TypeKind::kBigInt}, records.size());
@@ -46,7 +46,7 @@ class BulkDecoder final : public Decoder {
  private:
   const std::vector<FieldPath> fields_;
   const Batch* rows_ = nullptr;
-  int64_t first_offset_ = 0;
+  std::span<const Record> records_;
 };
 
 void EncodeAsText(Encoder& encoder, const Batch& rows, const ByteConsumer& consume) {

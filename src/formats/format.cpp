@@ -1,5 +1,7 @@
 #include "formats/format.h"
 
+#include <algorithm>
+
 #include "formats/avro/avro_format.h"
 #include "formats/csv/csv_format.h"
 #include "formats/json/json_format.h"
@@ -22,6 +24,10 @@ class ConcatenatingAssembler final : public FileAssembler {
 };
 
 }  // namespace
+
+size_t FindRecordIndex(std::span<const Record> records, int64_t offset) {
+  return std::ranges::lower_bound(records, offset, {}, &Record::offset) - records.begin();
+}
 
 std::unique_ptr<FileAssembler> Format::CreateFileAssembler(ByteConsumer consume) const {
   consume(GetFileHeader());

@@ -26,6 +26,9 @@ struct Record {
   int64_t offset = 0;
 };
 
+// Returns the index of the first of `records`, whose offsets ascend, that is at or after `offset`.
+size_t FindRecordIndex(std::span<const Record> records, int64_t offset);
+
 // A larger line, Avro block or CSV record in a file is refused.
 inline constexpr size_t kMaxRecordSize = 64 << 20;
 
@@ -64,8 +67,8 @@ class Decoder {
   // Announces the header of the file that the next records come from. Only an Avro container has one.
   virtual void SetFileHeader(const std::shared_ptr<const std::string>& /*header*/) {}
 
-  // For a BulkFormat: announces the rows that the next records stand for, which stay valid while those are decoded.
-  virtual void SetBulkRows(const Batch& /*rows*/, int64_t /*first_offset*/) {}
+  // For a BulkFormat: announces one row for each of `records`. Both stay valid while some of them are decoded.
+  virtual void SetBulkRows(const Batch& /*rows*/, std::span<const Record> /*records*/) {}
 };
 
 enum class DecodeMode {

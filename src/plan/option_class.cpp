@@ -19,9 +19,9 @@ struct Rule {
 const std::vector<Rule> kConnectorRules = {
     {kLocation, {"connector", "path", "table-name", "topic", "topic-pattern"}},
     {kFixed,
-     {"scan.bounded.*", "scan.partition.column", "scan.partition.lower-bound", "scan.partition.upper-bound",
-      "sink.marker-table", "sink.marker-topic", "sink.transactional-id-prefix", "source.monitor-interval",
-      "source.path.regex-pattern"}},
+     {"scan.archive.layout", "scan.archive.offset-column", "scan.bounded.*", "scan.partition.column",
+      "scan.partition.lower-bound", "scan.partition.upper-bound", "sink.marker-table", "sink.marker-topic",
+      "sink.transactional-id-prefix", "source.monitor-interval", "source.path.regex-pattern"}},
     // These decide a row's directory, and whether its query has watermarks.
     {kFixed,
      {"partition.default-name", "partition.keys.*", "sink.partition-commit.policy.kind",
@@ -46,10 +46,10 @@ const std::vector<Rule> kConnectorRules = {
       "scan.skip.*", "scan.topic-partition-discovery.interval", "scan.watermark.idle-timeout",
       "scan.watermark.producer-retry-timeout", "sink.skip.*"}},
     {kHarmless,
-     {"print-identifier", "properties.*", "real-time", "scan.fetch-interval", "scan.group-offsets.*",
-      "scan.parallelism", "scan.watermark.alignment.*", "scan.watermark.emit.strategy", "sink.buffer-flush.*",
-      "sink.delivery-guarantee", "sink.gaps.acknowledged-until", "sink.parallelism", "sink.rolling-policy.*",
-      "sink.transaction-naming-strategy", "source.report-statistics", "standard-error"}},
+     {"print-identifier", "properties.*", "real-time", "scan.archive.offset-gaps", "scan.fetch-interval",
+      "scan.group-offsets.*", "scan.parallelism", "scan.watermark.alignment.*", "scan.watermark.emit.strategy",
+      "sink.buffer-flush.*", "sink.delivery-guarantee", "sink.gaps.acknowledged-until", "sink.parallelism",
+      "sink.rolling-policy.*", "sink.transaction-naming-strategy", "source.report-statistics", "standard-error"}},
 };
 
 // Without the prefix 'key.' or 'value.'.

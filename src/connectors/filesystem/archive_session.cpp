@@ -8,12 +8,12 @@
 namespace lockstep {
 namespace {
 
-constexpr const char* kTimestampColumnKey = "scan.order.timestamp-column";
-
 class ArchiveReader final : public PartitionReader {
  public:
-  ArchiveReader(std::unique_ptr<PartitionReader> file, TimestampDecoders decoders)
-      : file_(std::move(file)), decoders_(std::move(decoders)) {}
+  ArchiveReader(std::unique_ptr<PartitionReader> file, const FileTable& table, const FieldPath& timestamp_field)
+      : file_(std::move(file)),
+        chunk_decoder_(table.CreateFieldDecoder(timestamp_field)),
+        skipped_record_decoder_(table.CreatePayloadDecoder(timestamp_field)) {}
 
   ReadResult Read(size_t max_bytes) override {
     ReadResult result = file_->Read(max_bytes);
@@ -24,17 +24,17 @@ class ArchiveReader final : public PartitionReader {
  private:
   void FillTimestamps(FileChunk& chunk) const {
     chunk.append_timestamps.assign(chunk.records.size(), kNoAppendTimestamp);
-    const DecodedRows decoded = decoders_.chunk_decoder->Decode(chunk);
+    const DecodedRows decoded = chunk_decoder_->Decode(chunk);
     CopyTimestamps(decoded.rows, chunk.records, chunk.append_timestamps);
 
     // As in Kafka, a skipped record keeps its timestamp. Each is decoded alone, since a malformed one stops a decoder.
-    chunk.PrepareDecoder(*decoders_.skipped_record_decoder);
+    chunk.PrepareDecoder(*skipped_record_decoder_);
     for (const MalformedRecord& skipped : decoded.malformed_records) {
       if (skipped.kind != MalformedRecord::Kind::kSkipped) continue;
-      const size_t index = skipped.offset - chunk.records.front().offset;
+      const size_t index = FindRecordIndex(chunk.records, skipped.offset);
       LOCKSTEP_CHECK(index < chunk.records.size(), "skipped offset {} is outside its chunk", skipped.offset);
       const std::span<const Record> record(&chunk.records[index], 1);
-      CopyTimestamps(decoders_.skipped_record_decoder->Decode(record).rows, record,
+      CopyTimestamps(skipped_record_decoder_->Decode(record).rows, record,
                      std::span(chunk.append_timestamps).subspan(index));
     }
   }
@@ -53,40 +53,38 @@ class ArchiveReader final : public PartitionReader {
   }
 
   std::unique_ptr<PartitionReader> file_;
-  TimestampDecoders decoders_;
+  std::unique_ptr<ChunkDecoder> chunk_decoder_;
+  std::unique_ptr<Decoder> skipped_record_decoder_;
 };
 
 class ArchiveSession final : public SourceSession {
  public:
-  ArchiveSession(std::unique_ptr<SourceSession> files, std::function<TimestampDecoders()> create_decoders)
-      : files_(std::move(files)), create_decoders_(std::move(create_decoders)) {}
+  ArchiveSession(std::unique_ptr<SourceSession> files, std::shared_ptr<const FileTable> table,
+                 FieldPath timestamp_field)
+      : files_(std::move(files)), table_(std::move(table)), timestamp_field_(std::move(timestamp_field)) {}
 
   std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                  const ReadPosition& position, Task on_readable) override {
     return std::make_unique<ArchiveReader>(
-        files_->OpenPartition(partition_index, partition, position, std::move(on_readable)), create_decoders_());
+        files_->OpenPartition(partition_index, partition, position, std::move(on_readable)), *table_, timestamp_field_);
   }
 
  private:
   std::unique_ptr<SourceSession> files_;
-  std::function<TimestampDecoders()> create_decoders_;
+  std::shared_ptr<const FileTable> table_;
+  FieldPath timestamp_field_;
 };
 
 }  // namespace
 
-std::vector<FieldPath> ReadArchiveFields(OptionReader& options) {
-  const Schema& columns = options.table().physical_columns;
-  const auto column = std::ranges::find(columns, options.GetRequiredString(kTimestampColumnKey), &Field::name);
-  if (column == columns.end() ||
-      (column->type.kind != TypeKind::kBigInt && column->type.kind != TypeKind::kTimestampLtz)) {
-    options.RefuseOption(kTimestampColumnKey, "it must name a physical column of type TIMESTAMP_LTZ or BIGINT");
-  }
-  return {{static_cast<int>(column - columns.begin())}};
+FieldPath ReadTimestampField(const FileTable& table, OptionReader& options) {
+  return table.ReadFieldOption(options, "scan.order.timestamp-column", {TypeKind::kTimestampLtz, TypeKind::kBigInt},
+                               "TIMESTAMP_LTZ or BIGINT");
 }
 
 std::unique_ptr<SourceSession> OpenArchiveSession(std::unique_ptr<SourceSession> files,
-                                                  std::function<TimestampDecoders()> create_decoders) {
-  return std::make_unique<ArchiveSession>(std::move(files), std::move(create_decoders));
+                                                  std::shared_ptr<const FileTable> table, FieldPath timestamp_field) {
+  return std::make_unique<ArchiveSession>(std::move(files), std::move(table), std::move(timestamp_field));
 }
 
 }  // namespace lockstep

@@ -161,7 +161,6 @@ class BulkFileReader final : public PartitionReader {
     chunk->bulk_rows = {rows.row_count, std::vector<ColumnPtr>(format_.schema().size())};
     for (size_t index = 0; index < used_columns_.size(); ++index)
       chunk->bulk_rows.columns[used_columns_[index]] = rows.columns[index];
-    chunk->first_bulk_offset = next_offset_;
     chunk->records.resize(rows.row_count);
     for (Record& record : chunk->records) record = {{kPadding, kPadding}, next_offset_++};
     chunk->next_offset = next_offset_;

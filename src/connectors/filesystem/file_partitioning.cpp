@@ -7,6 +7,9 @@
 #include <bit>
 #include <map>
 
+#include "expression/utf8.h"
+#include "formats/text/scalar_text.h"
+#include "formats/text/time_text.h"
 #include "formats/utf8_validation.h"
 #include "plan/partition_keys.h"
 
@@ -16,6 +19,10 @@ namespace {
 constexpr int64_t kMaxDirectoryNameSize = 255;
 constexpr TypeKind kPartitionTypes[] = {TypeKind::kString,   TypeKind::kBoolean, TypeKind::kTinyInt,
                                         TypeKind::kSmallInt, TypeKind::kInt,     TypeKind::kBigInt};
+
+// A source also accepts these.
+constexpr TypeKind kSourcePartitionTypes[] = {TypeKind::kFloat, TypeKind::kDouble, TypeKind::kDate,
+                                              TypeKind::kTimestamp};
 
 // Escapes the characters that Flink 2.2 does.
 void AppendPathText(std::string_view text, std::string& path) {
@@ -31,6 +38,8 @@ void AppendPathText(std::string_view text, std::string& path) {
 
 std::string UnescapePathText(std::string text) {
   for (size_t index = text.find('%'); index != std::string::npos; index = text.find('%', index + 1)) {
+    if (index + 2 >= text.size() || !absl::ascii_isxdigit(text[index + 1]) || !absl::ascii_isxdigit(text[index + 2]))
+      continue;
     text.replace(index, 3, 1, static_cast<char>(std::stoi(text.substr(index + 1, 2), nullptr, 16)));
   }
   return text;
@@ -40,6 +49,14 @@ std::string FormatPartitionValue(const Value& value) {
   if (const auto* number = std::get_if<int64_t>(&value.data)) return std::to_string(*number);
   if (const auto* flag = std::get_if<bool>(&value.data)) return *flag ? "true" : "false";
   return value.IsNull() ? "" : value.Get<std::string>();
+}
+
+std::optional<Value> ParsePartitionValue(const std::string& text, const DataType& type) {
+  const auto make_value = [](const auto& parsed) { return parsed ? std::optional(Value{*parsed}) : std::nullopt; };
+  if (type.kind == TypeKind::kString) return Value{ConvertToValidUtf8(text)};
+  if (type.kind == TypeKind::kDate) return make_value(ParseIsoDate(text));
+  if (type.kind == TypeKind::kTimestamp) return make_value(ParseFormattedTimestamp(text, {.is_iso_8601 = true}));
+  return ParseScalarText(text, type);
 }
 
 class PartitioningEncoder final : public SinkEncoder {
@@ -109,7 +126,21 @@ std::string FilePartitioning::EscapeDirectory(std::string_view directory) const 
   return escaped;
 }
 
-FilePartitioning ReadFilePartitioning(OptionReader& options) {
+Value FilePartitioning::ParseKeyValue(std::string_view table_name, const std::string& path, const Field& column) const {
+  std::string text;
+  for (const auto& [name, value] : ParsePartitionDirectory(path.substr(0, path.rfind('/')))) {
+    if (name == column.name) text = value;
+  }
+  if (text == default_name) return {};
+  if (std::optional<Value> value = text.empty() ? std::nullopt : ParsePartitionValue(text, column.type))
+    return *std::move(value);
+  throw JobError(
+      "file {} of table '{}' is in no directory '{}=VALUE' with a valid {}; move it, or exclude it with "
+      "'source.path.regex-pattern'",
+      path, table_name, column.name, column.type.ToString());
+}
+
+FilePartitioning ReadFilePartitioning(OptionReader& options, bool is_source) {
   const Schema& columns = options.table().physical_columns;
   FilePartitioning partitioning{.default_name =
                                     options.FindString("partition.default-name").value_or("__DEFAULT_PARTITION__")};
@@ -123,7 +154,8 @@ FilePartitioning ReadFilePartitioning(OptionReader& options) {
     if (std::ranges::count(partitioning.key_columns, *name, &Field::name) != 0) {
       throw PlanError(location, "PARTITIONED BY lists column '{}' twice", *name);
     }
-    if (std::ranges::count(kPartitionTypes, column->type.kind) == 0) {
+    if (std::ranges::count(kPartitionTypes, column->type.kind) == 0 &&
+        (!is_source || std::ranges::count(kSourcePartitionTypes, column->type.kind) == 0)) {
       throw PlanError(location, "the partition column '{}' is {}; cast it to STRING, an integer or BOOLEAN", *name,
                       column->type.ToString());
     }
@@ -159,7 +191,7 @@ void ForEachStagedPartition(std::string_view staged_bytes, bool is_partitioned,
 std::vector<std::pair<std::string, std::string>> ParsePartitionDirectory(const std::string& directory) {
   std::vector<std::pair<std::string, std::string>> columns;
   for (const absl::string_view component : absl::StrSplit(directory, '/', absl::SkipEmpty())) {
-    const std::pair<std::string, std::string> fields = absl::StrSplit(component, '=');
+    const std::pair<std::string, std::string> fields = absl::StrSplit(component, absl::MaxSplits('=', 1));
     columns.emplace_back(UnescapePathText(fields.first), UnescapePathText(fields.second));
   }
   return columns;

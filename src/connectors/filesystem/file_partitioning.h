@@ -5,7 +5,7 @@
 #include "connectors/sink_encoder.h"
 #include "formats/format.h"
 
-// A sink with PARTITIONED BY writes each row, without its partition columns, under a directory such as "day=1/hour=2/".
+// A table with PARTITIONED BY has each row, without its partition columns, under a directory such as "day=1/hour=2/".
 namespace lockstep {
 
 struct FilePartitioning {
@@ -19,10 +19,12 @@ struct FilePartitioning {
 
   // With `requires_utf8`, replaces each byte of `directory` that is not part of a UTF-8 sequence by %XX.
   std::string EscapeDirectory(std::string_view directory) const;
+  // Returns the value of a key column for the file at `path`. Throws JobError if it is missing or invalid.
+  Value ParseKeyValue(std::string_view table_name, const std::string& path, const Field& column) const;
 };
 
 // Throws PlanError.
-FilePartitioning ReadFilePartitioning(OptionReader& options);
+FilePartitioning ReadFilePartitioning(OptionReader& options, bool is_source = false);
 
 // The encoder stages pairs of a directory and of what `encoder` returns for its rows.
 std::unique_ptr<SinkEncoder> CreatePartitioningEncoder(FilePartitioning partitioning,

@@ -161,10 +161,11 @@ class FileReader final : public PartitionReader {
       if (cursor_.offset < start_offset_) ThrowChangedFile();
       const SkipEntry entry{file_->partition_name, cursor_.offset, cursor_.offset,
                             ContentHasher().AddRecord(chunk.bytes, /*is_truncated=*/true).GetHash()};
-      throw JobError("{}. Restore the file, or give up its rest, which counts as one record. {}",
-                     content_->IsTruncated() ? "the compressed file is truncated"
-                     : header_->empty()      ? "the file ends within its Avro header"
-                                             : "the file ends within an Avro block",
+      const char* cause = content_->IsTruncated() ? "the compressed file is truncated"
+                          : header_->empty()      ? "the file ends within its Avro header"
+                                                  : "the file ends within an Avro block";
+      if (file_->has_topic_offsets) throw JobError("{}. Restore the file", cause);
+      throw JobError("{}. Restore the file, or give up its rest, which counts as one record. {}", cause,
                      DescribeSkipRemedy(table_name_, entry));
     }
     chunk.records.push_back({.payload = chunk.bytes});
@@ -238,8 +239,9 @@ class FileReader final : public PartitionReader {
 }  // namespace
 
 int64_t FileChunk::FindLine(int64_t offset) const {
+  if (owner) return owner->FindLine(offset);
   if (!storage.empty()) return 0;
-  const char* payload = records[offset - records.front().offset].payload.data();
+  const char* payload = records[FindRecordIndex(records, offset)].payload.data();
   return preceding_line_count + 1 + std::ranges::count(bytes.substr(0, payload - bytes.data()), '\n');
 }
 
@@ -257,7 +259,7 @@ JobError MakeFileError(std::string_view table_name, int partition_index, int64_t
 
 void FileChunk::PrepareDecoder(Decoder& decoder) const {
   decoder.SetFileHeader(file_header);
-  decoder.SetBulkRows(bulk_rows, first_bulk_offset);
+  decoder.SetBulkRows(bulk_rows, records);
 }
 
 // No file name has a NUL.

@@ -17,6 +17,7 @@ struct InputFile {
   int64_t size = 0;
   int64_t modification_time_ms = 0;
   std::shared_ptr<const RecordSkips> skips;
+  bool has_topic_offsets = false;  // The job numbers and skips its records as Kafka did (connect_archive.h).
 };
 
 struct FileChunk : RecordChunk {
@@ -38,9 +39,9 @@ struct FileChunk : RecordChunk {
   int64_t preceding_line_count = 0;
   bool is_truncated = false;  // Its only record is the rest of a truncated file.
   std::string storage;        // Of the splitter.
-  Batch bulk_rows;  // For a BulkFormat: one row for each offset from `first_bulk_offset`. An unused column is nullptr.
-  int64_t first_bulk_offset = 0;
+  Batch bulk_rows;            // For a BulkFormat: one row for each record. An unused column is nullptr.
   std::string footer_checksum;
+  std::shared_ptr<const FileChunk> owner;  // Set if the records are some of that chunk's.
 };
 
 // Returns `error` with the record at which a reader has met it.

@@ -65,10 +65,12 @@ class S3Content final : public FileContent {
 
 }  // namespace
 
-std::set<std::string> ListS3Files(const std::string& location) {
+std::map<std::string, InputFileStatus> ListS3Files(const std::string& location) {
   const auto [bucket, prefix] = SplitLocation(location.ends_with('/') ? location : location + '/');
-  std::set<std::string> files;
-  for (const S3ObjectInfo& object : ListObjects(bucket, prefix)) files.insert(object.key.substr(prefix.size()));
+  std::map<std::string, InputFileStatus> files;
+  for (const S3ObjectInfo& object : ListObjects(bucket, prefix)) {
+    if (!object.key.ends_with('/')) files[object.key.substr(prefix.size())] = GetFileStatus(object);
+  }
   return files;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 
 #include "connectors/filesystem/file_content.h"
@@ -8,8 +8,8 @@
 // Input files in S3. Each `location` has the form s3://BUCKET/KEY. Calls block, and throw as those of ObjectStore do.
 namespace lockstep {
 
-// Returns the relative keys of the objects below the directory `location`.
-std::set<std::string> ListS3Files(const std::string& location);
+// Returns the objects below the directory `location`, by relative key.
+std::map<std::string, InputFileStatus> ListS3Files(const std::string& location);
 
 // The change time is a hash of the object's ETag.
 std::optional<InputFileStatus> ReadS3FileStatus(const std::string& location);

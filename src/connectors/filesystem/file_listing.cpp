@@ -1,0 +1,93 @@
+#include "connectors/filesystem/file_listing.h"
+
+#include <algorithm>
+
+#include "connectors/filesystem/s3_input.h"
+#include "connectors/pattern_option.h"
+#include "expression/utf8.h"
+#include "formats/text/prefix.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+namespace {
+
+std::filesystem::path ReadRootPath(const ConnectorContext& context) {
+  const std::string location = context.options.GetRequiredString("path");
+  if (IsS3Location(location)) return location;
+  std::string_view path = location;
+  if (ConsumePrefix(path, "file:")) ConsumePrefix(path, "//");
+  if (path.empty() || path.find("://") != std::string_view::npos) {
+    context.options.RefuseOption("path", "a filesystem source reads a local file or directory, or s3://BUCKET/PREFIX");
+  }
+  return (context.working_directory / path).lexically_normal();
+}
+
+bool IsHiddenInputName(const std::filesystem::path& name) {
+  return name.native().starts_with('.') || name.native().starts_with('_');
+}
+
+}  // namespace
+
+std::filesystem::path ResolveFileName(const std::filesystem::path& root, const std::string& name) {
+  if (IsS3Location(root.native())) return name == root.native() ? root : (root / "").concat(name);
+  std::error_code error;
+  return std::filesystem::is_regular_file(root, error) ? root : root / name;
+}
+
+FileListing::FileListing(const ConnectorContext& context)
+    : table_name_(context.table->name),
+      root_(ReadRootPath(context)),
+      path_pattern_(FindPatternOption(context.options, "source.path.regex-pattern")) {}
+
+bool FileListing::MatchesPathPattern(const std::filesystem::path& path) const {
+  return !path_pattern_ || path_pattern_->MatchesWhole(ConvertToValidUtf8(path.native()));
+}
+
+std::map<std::string, InputFileStatus> FileListing::ListFiles() const {
+  return IsS3Location(root_.native()) ? ListObjects() : ListLocalFiles();
+}
+
+InputFileStatus FileListing::ReadStatus(const std::string& name) const {
+  const std::string path = ResolveFileName(root_, name);
+  const std::optional<InputFileStatus> status = ReadFileStatus(path);
+  if (!status) throw JobError("{} of table '{}' is not a regular file", path, table_name_);
+  return *status;
+}
+
+std::map<std::string, InputFileStatus> FileListing::ListObjects() const {
+  std::map<std::string, InputFileStatus> files;
+  if (const std::optional<InputFileStatus> status = ReadFileStatus(root_)) {
+    if (MatchesPathPattern(root_)) files[root_] = *status;
+    return files;
+  }
+  files = ListS3Files(root_);
+  if (files.empty()) throw JobError("the path {} of table '{}' has no objects", root_.string(), table_name_);
+  std::erase_if(files, [&](const auto& file) {
+    return std::ranges::any_of(std::filesystem::path(file.first), IsHiddenInputName) ||
+           !MatchesPathPattern(ResolveFileName(root_, file.first));
+  });
+  return files;
+}
+
+std::map<std::string, InputFileStatus> FileListing::ListLocalFiles() const try {
+  std::map<std::string, InputFileStatus> files;
+  const auto add_file = [&](const std::string& name) { files[name] = ReadStatus(name); };
+  if (std::filesystem::is_regular_file(root_)) {
+    if (MatchesPathPattern(root_)) add_file(root_.filename());
+    return files;
+  }
+  std::filesystem::recursive_directory_iterator entry(root_,
+                                                      std::filesystem::directory_options::follow_directory_symlink);
+  for (; entry != end(entry); ++entry) {
+    if (IsHiddenInputName(entry->path().filename())) {
+      entry.disable_recursion_pending();
+    } else if (!entry->is_directory() && MatchesPathPattern(entry->path())) {
+      add_file(entry->path().lexically_relative(root_));
+    }
+  }
+  return files;
+} catch (const std::filesystem::filesystem_error& error) {
+  throw JobError("cannot list {} for table '{}': {}", root_.string(), table_name_, error.code().message());
+}
+
+}  // namespace lockstep
