@@ -19,7 +19,7 @@ void AddExplainCommand(CLI::App& app) {
   command->footer("Example:\n  lockstep explain job.sql");
   command->callback([arguments] {
     const PlannerOptions options{.reference_fraction = arguments->operators == "reference" ? 1.0 : 0.0};
-    const JobFile job = LoadJobFile(arguments->job_path);
+    const JobFile job = LoadJobFile(arguments->job_path, {.allows_limit = true});
     EnforceRefusals(job);
     fmt::print("{}", ExplainPlan(PlanJobFile(job, options)));
   });

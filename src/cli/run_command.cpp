@@ -20,9 +20,11 @@
 #include "cli/logging.h"
 #include "cli/machine_resources.h"
 #include "cli/progress_line.h"
+#include "cli/select_preview.h"
 #include "cluster/jobs/job_admission.h"
 #include "cluster/transport/tcp_connection.h"
 #include "job_change/plan_continuation.h"
+#include "plan/select_result.h"
 #include "reference/driver/override_text.h"
 #include "replay/input_checks.h"
 #include "server/job_submission.h"
@@ -188,7 +190,14 @@ std::shared_ptr<const PhysicalPlan> LoadRunPlan(const PhysicalPlan& submitted_pl
   return plan;
 }
 
-void RunJob(const RunArguments& arguments) {
+// Whether the command line asks for something that only a job with a store has.
+bool HasJobOptions(const CLI::App& command) {
+  static const std::set<std::string> kNeutralOptions = {"job", "--parallelism", "--log-level", "--log-format"};
+  return std::ranges::any_of(command.parse_order(),
+                             [](const CLI::Option* option) { return !kNeutralOptions.contains(option->get_name()); });
+}
+
+void RunJob(const RunArguments& arguments, bool has_job_options) {
   const auto start_time = std::chrono::steady_clock::now();
   NodeConfiguration configuration = ConfigureNode(arguments.node, arguments.node_count);
   proto::JobSpec spec = arguments.job.CreateSpec();
@@ -198,7 +207,9 @@ void RunJob(const RunArguments& arguments) {
   spec.set_relative_store_path(GetRelativeStorePath(arguments.node.store));
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
-  JobFile job = LoadJobFile(arguments.job.path, {.skipped_passes = {arguments.skipped_pass}});
+  JobFile job =
+      LoadJobFile(arguments.job.path, {.skipped_passes = {arguments.skipped_pass}, .allows_limit = !has_job_options});
+  if (!has_job_options && std::ranges::all_of(job.plan.queries, IsBareSelect)) return PreviewSelects(job);
   try {
     ResolveCheckpointInterval(job.plan, spec);
   } catch (const PlanError& error) {
@@ -286,10 +297,11 @@ void AddRunCommand(CLI::App& app) {
   command.add_option("--skipped-pass", arguments->skipped_pass)->group("");
   command.add_option("--planner-seed", arguments->planner.seed)->group("");
   command.footer(
-      "The same command again resumes from the last checkpoint, with any number of nodes and threads.\n\n"
+      "The same command again resumes from the last checkpoint, with any number of nodes and threads.\n"
+      "A file of SELECT statements without INSERT prints their rows, and saves nothing.\n\n"
       "Examples:\n  lockstep run job.sql\n  lockstep run job.sql --nodes 3 --checkpoint-interval 1s --report "
       "report.json");
-  command.callback([arguments] { RunJob(*arguments); });
+  command.callback([arguments, &command] { RunJob(*arguments, HasJobOptions(command)); });
 }
 
 }  // namespace lockstep

@@ -11,6 +11,7 @@
 #include "connectors/filesystem/file_sink.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/gap_acknowledgement.h"
+#include "connectors/generator/datagen_source.h"
 #include "connectors/generator/generator_source.h"
 #include "connectors/jdbc/jdbc_connector.h"
 #include "connectors/kafka/kafka_connector.h"
@@ -28,6 +29,7 @@ struct Factory {
 
 std::vector<Factory<Source>> ListSourceFactories() {
   return {
+      {"datagen", &CreateDatagenSource},
       {"filesystem", &CreateFileSource},
       {"jdbc", &CreateJdbcSource},
       {"kafka", &CreateKafkaSource},

@@ -6,6 +6,7 @@
 #include "connectors/line_staging.h"
 #include "connectors/sink_committer.h"
 #include "connectors/sink_reader.h"
+#include "plan/select_result.h"
 
 namespace lockstep {
 namespace {
@@ -75,6 +76,7 @@ std::shared_ptr<const Sink> CreatePrintSink(const ConnectorContext& context) {
   const std::optional<std::string> identifier = options.FindString("print-identifier");
   std::FILE* stream = options.GetBool("standard-error", false) ? stderr : stdout;
   options.GetInteger("sink.parallelism", 1);
+  options.GetInteger(kSelectLimitKey, 0);
   const std::shared_ptr<const Format> format = CreateFormat("json", "json.", options.table().physical_columns, options);
   return std::make_shared<Sink>(
       SinkProperties{.keeps_rows = false, .needs_stored_progress = true},

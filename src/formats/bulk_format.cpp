@@ -4,10 +4,9 @@
 
 #include <numeric>
 
+#include "formats/column_projection.h"
 #include "formats/json/json_format.h"
-#include "plan/surrogate_marker.h"
 #include "types/nested_column.h"
-#include "types/order_key.h"
 
 namespace lockstep {
 namespace {
@@ -25,21 +24,13 @@ class BulkDecoder final : public Decoder {
 
   DecodedRows Decode(std::span<const Record> records) override {
     Batch rows{.row_count = rows_->row_count};
-    for (const FieldPath& field : fields_) {
-      ColumnPtr column = rows_->columns.at(field.front());
-      LOCKSTEP_CHECK(column != nullptr, "column {} is decoded but was not read", field.front());
-      for (const int index : RemoveSurrogateMarker(field).subspan(1)) column = SelectChild(*column, index);
-      rows.columns.push_back(std::move(column));
-    }
+    for (const FieldPath& field : fields_) rows.columns.push_back(SelectField(rows_->columns, field));
     if (records.size() != rows.row_count) {
       std::vector<uint32_t> row_indexes;
       for (const Record& record : records) row_indexes.push_back(FindRecordIndex(records_, record.offset));
       rows = TakeRows(rows, row_indexes);
     }
-    auto positions = std::make_shared<Column>(DataType{TypeKind::kBigInt}, records.size());
-    std::ranges::transform(records, positions->mutable_data<int64_t>(),
-                           [](const Record& record) { return MakePosition(record.offset); });
-    rows.order.positions = std::move(positions);
+    rows.order.positions = ListRecordPositions(records);
     return {std::move(rows)};
   }
 

@@ -16,4 +16,10 @@ struct ColumnProjection {
 ColumnProjection ProjectUsedColumns(const Schema& schema, std::vector<FieldPath> fields,
                                     const DecodeOptions& decode_options);
 
+// Returns `field` of `columns`, which are indexed as the schema.
+ColumnPtr SelectField(std::span<const ColumnPtr> columns, const FieldPath& field);
+
+// Returns RowOrder::positions for one row of each of `records`.
+ColumnPtr ListRecordPositions(std::span<const Record> records);
+
 }  // namespace lockstep

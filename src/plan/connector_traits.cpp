@@ -13,6 +13,7 @@ FormatTraits GetFormatTraits(std::string_view format_name) {
 
 ConnectorTraits GetConnectorTraits(const TableDefinition& table) {
   static const std::map<std::string, ConnectorTraits> kTraits = {
+      {"datagen", {.generates_rows = true}},
       {"filesystem", {.has_location = true, .has_files = true}},
       {"jdbc", {.has_location = true, .upserts_rows = true}},
       {"kafka", {.has_location = true, .has_topics = true}},

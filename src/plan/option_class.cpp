@@ -28,7 +28,9 @@ const std::vector<Rule> kConnectorRules = {
       "sink.partition-commit.trigger"}},
     {kHarmless, {"auto-compaction", "compaction.file-size", "partition.time-extractor.*", "sink.partition-commit.*"}},
     // The generator's positions refer to one stream.
-    {kFixed, {"billing-table", "duration", "partitions", "rate-factor", "scale", "seed", "start-time"}},
+    {kFixed,
+     {"billing-table", "duration", "fields.*", "number-of-rows", "partitions", "rate-factor", "rows-per-second",
+      "scale", "seed", "start-time"}},
     {kResult,
      {"key.fields", "key.fields-prefix", "properties.isolation.level", "scan.watermark.max-lead",
       "scan.watermark.outlier-threshold", "sink.partitioner", "value.fields-include"}},
@@ -49,7 +51,8 @@ const std::vector<Rule> kConnectorRules = {
      {"print-identifier", "properties.*", "real-time", "scan.archive.offset-gaps", "scan.fetch-interval",
       "scan.group-offsets.*", "scan.parallelism", "scan.watermark.alignment.*", "scan.watermark.emit.strategy",
       "sink.buffer-flush.*", "sink.delivery-guarantee", "sink.gaps.acknowledged-until", "sink.parallelism",
-      "sink.rolling-policy.*", "sink.transaction-naming-strategy", "source.report-statistics", "standard-error"}},
+      "sink.rolling-policy.*", "sink.select-limit", "sink.transaction-naming-strategy", "source.report-statistics",
+      "standard-error"}},
 };
 
 // Without the prefix 'key.' or 'value.'.

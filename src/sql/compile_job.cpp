@@ -1,6 +1,7 @@
 #include "sql/compile_job.h"
 
 #include "plan/fingerprint.h"
+#include "plan/select_result.h"
 #include "plan/state_ttl.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
@@ -69,12 +70,29 @@ class JobCompiler {
              /*is_check_in_identity=*/true);
   }
 
+  void CompileStatement(const SelectStatement& statement) {
+    const SqlLocation location = statement.query->location;
+    if (statement.limit) limit_location_ = statement.limit_location;
+    CompileStatement(CreateTableStatement{
+        .name = {fmt::format("select-{}", ++select_count_), location},
+        .options = {{"connector", {"print", location}},
+                    {"json.encode.decimal-as-plain-number", {"true", location}},
+                    {kSelectLimitKey, {std::to_string(statement.limit ? *statement.limit : INT64_MAX), location}}},
+        .query = statement.query,
+        .token_digest = statement.token_digest});
+  }
+
   void operator()(const SetStatement& statement) {
     current_settings_[statement.key.text] = {statement.value.value_or(""), statement.key.location};
   }
 
   LogicalPlan FinishPlan() {
-    if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement");
+    if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement and no SELECT");
+    if (limit_location_ && !(options_.allows_limit && std::ranges::all_of(queries_, IsBareSelect))) {
+      throw PlanError(*limit_location_,
+                      "LIMIT needs a file without INSERT statements, and `lockstep run` without options, because a "
+                      "parallel job's output has no order");
+    }
     LimitSinkCount(queries_);
     return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }
@@ -93,6 +111,8 @@ class JobCompiler {
   Catalog catalog_;
   const CompileOptions& options_;
   std::vector<Query> queries_;
+  int select_count_ = 0;
+  std::optional<SqlLocation> limit_location_;
 };
 
 }  // namespace

@@ -19,6 +19,8 @@ struct CompileOptions {
   // Asserts the plan's invariants after each pass. Tests set it; it changes no plan and repeats a walk of the query for
   // each pass (journal/planner-passes.md).
   bool verifies_passes = false;
+  // The caller applies the LIMIT of a job that has only bare SELECT statements (plan/select_result.h).
+  bool allows_limit = false;
 };
 
 // Parses and binds a job's SQL text. Throws PlanError, with a location, for anything unsupported.

@@ -186,7 +186,7 @@ TEST(Refusals, Statements) {
   ExpectRefusals(
       "CREATE TABLE results (id INT NOT NULL, tag STRING);",
       {
-          {"^SELECT id FROM bids", "needs a sink"},
+          {"SELECT id FROM bids ^LIMIT 1", "LIMIT needs a file without INSERT"},
           {"^INSERT INTO results SELECT qty FROM bids", "needs 2"},
           {"^INSERT INTO results SELECT id, tag FROM bids", "add a CAST"},
           {"^INSERT INTO results (tag) SELECT tag FROM bids", "omits 'id'"},
@@ -196,7 +196,7 @@ TEST(Refusals, Statements) {
           {"CREATE TABLE t (x INT, ^x INT)", "two columns"},
           {"CREATE TABLE t (x TIMESTAMP, WATERMARK FOR ^x AS x)", "TIMESTAMP(6)"},
           {"CREATE TABLE t (x INT) WITH (^'k' = '${env:LOCKSTEP_UNSET}')", "'LOCKSTEP_UNSET', which is not set"},
-          {"CREATE ^FUNCTION f AS 'F'", "user-defined"},
+          {"CREATE FUNCTION f AS 'F'; SELECT ^f(id) FROM bids", "user-defined"},
           {"SET ^'table.local-timezone' = 'UTC'", "did you mean 'table.local-time-zone'"},
           {"SET ^'table.local-time-zone' = 'Mars/Base'", "Mars/Base"},
           {"SET ^'table.exec.emit.early-fire.enabled' = 'true'", "changes results"},

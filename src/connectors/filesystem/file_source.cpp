@@ -119,7 +119,7 @@ class FileSource final : public Source {
     while (const auto chunk = reader->Read(size_t{1} << 20).chunk) end_offset = chunk->next_offset;
     RecordSkips skips = SelectFileSkips(*skips_, partition.name);
     ConvertPartitionSkips(partition_index, partition, skips);
-    const std::string skip_name = GetSkipName(*table_, partition);
+    const std::string skip_name = ParseFilePartition({}, partition).first.partition_name;
     if (skips.FindNextOffset(skip_name, end.offset) >= end_offset) return end_offset;
     throw JobError(
         "table '{}', partition {}, offset {} (file {}): {} records were appended after the job had read the file to "

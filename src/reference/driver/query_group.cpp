@@ -15,8 +15,6 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kOutputBatchRowCount = 1024;
-
 // One query's operators and the encoding of its output.
 // Records which of a query's output rows are due at or before a watermark. Without one it records nothing.
 class DueRows {
@@ -64,7 +62,7 @@ class QueryRunner final : public RowCollector {
     ++result_.output_row_count;
     for (DueRows* rows : {&complete_rows_, &saved_rows_}) rows->AddRow(branch_watermark_);
     output_rows_.push_back(std::move(row));
-    if (output_rows_.size() == kOutputBatchRowCount) FlushOutput();
+    if (output_rows_.size() == options_.output_batch_row_count) FlushOutput();
   }
 
   void ReportLateRow(Lateness lateness) override {

@@ -47,6 +47,7 @@ struct ReferenceOptions {
   int decoding_thread_count = 1;  // With `scan_filters`, for each of the threads below.
   // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
   int thread_count = 1;
+  size_t output_batch_row_count = 1024;
   // If set, it receives the rows of each query's scans, which are indexed from left to right, instead of the operators.
   // Calls for different queries may be concurrent.
   std::function<void(int query_index, int leaf_index, const Row& row, const RowContext& context)> intercept_row;

@@ -19,8 +19,9 @@ bool Catalog::CreateTable(CreateTableStatement statement) {
     const BoundTable& base = GetTable({statement.like->table});
     statement = ApplyLikeClause(std::move(statement), base.statement);
   }
-  const BoundTable& table = AddTable(std::move(statement), name.text);
-  AddEntry(name.text, mode,
+  statement.name = {name.GetCatalogName(), name.location};
+  const BoundTable& table = AddTable(std::move(statement), name.GetCatalogName());
+  AddEntry(name.GetCatalogName(), mode,
            {.relation = table.relation, .table = &table, .source_digest = table.definition->source_digest});
   return true;
 }
@@ -29,7 +30,7 @@ bool Catalog::CreateView(const CreateViewStatement& statement) {
   Entry entry{.view = statement.view, .token_digest = statement.token_digest};
   BindView(entry);
   if (!IsNameFree(statement.view.name, statement.mode)) return false;
-  AddEntry(statement.view.name.text, statement.mode, std::move(entry));
+  AddEntry(statement.view.name.GetCatalogName(), statement.mode, std::move(entry));
   return true;
 }
 
@@ -74,7 +75,8 @@ void Catalog::RebindView(Entry& entry, SqlLocation location) {
 }
 
 void Catalog::Drop(const DropStatement& statement) {
-  const size_t count = (statement.is_temporary ? temporary_entries_ : permanent_entries_).erase(statement.name.text);
+  const size_t count =
+      (statement.is_temporary ? temporary_entries_ : permanent_entries_).erase(statement.name.GetCatalogName());
   if (count == 0 && !statement.ignores_missing) {
     throw PlanError(statement.name.location, "there is no {} table or view '{}'",
                     statement.is_temporary ? "temporary" : "permanent", statement.name.text);
@@ -125,18 +127,20 @@ std::vector<TablePtr> Catalog::CollectDefinitions() const {
 }
 
 Catalog::Entry& Catalog::ResolveEntry(const SyntaxName& name) {
+  resolved_digests_ += name.database_prefix;  // USE changes the meaning of the same tokens.
   for (auto* entries : {&temporary_entries_, &permanent_entries_}) {
-    if (const auto entry = entries->find(name.text); entry != entries->end()) return entry->second;
+    if (const auto entry = entries->find(name.GetCatalogName()); entry != entries->end()) return entry->second;
   }
   std::vector<std::string> names;
   for (const auto* entries : {&temporary_entries_, &permanent_entries_}) {
     for (const auto& entry : *entries) names.push_back(entry.first);
   }
-  throw PlanError(name.location, "there is no table or view '{}'{}", name.text, SuggestNearestName(name.text, names));
+  throw PlanError(name.location, "there is no table or view '{}'{}", name.GetCatalogName(),
+                  SuggestNearestName(name.GetCatalogName(), names));
 }
 
 bool Catalog::IsNameFree(const SyntaxName& name, CreateMode mode) const {
-  if (!(mode.is_temporary ? temporary_entries_ : permanent_entries_).contains(name.text)) return true;
+  if (!(mode.is_temporary ? temporary_entries_ : permanent_entries_).contains(name.GetCatalogName())) return true;
   if (mode.ignores_existing) return false;
   throw PlanError(name.location, "a table or view named '{}' already exists", name.text);
 }

@@ -94,6 +94,10 @@ ScanRelation DeclareStoredColumns(const CreateTableStatement& statement, TableDe
       const DeclaredType& declared = column.type;
       if (kind == ColumnSyntax::Kind::kPhysical) {
         table.physical_columns.push_back({column.name.text, declared.type, declared.is_not_null && stores_nullability});
+        if (declared.max_length > 0 && declared.max_length < INT32_MAX && GetConnectorTraits(table).generates_rows) {
+          table.options.try_emplace(fmt::format("fields.{}.length", column.name.text),
+                                    std::to_string(declared.max_length), column.name.location);
+        }
       } else {
         table.metadata_columns.push_back({column.name.text, column.metadata_key, declared.type, column.is_virtual});
       }

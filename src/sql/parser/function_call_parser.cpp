@@ -200,6 +200,11 @@ SyntaxExpressionPtr ParseFunctionCall(TokenCursor& cursor) {
   SyntaxExpression call{.kind = SyntaxExpression::Kind::kCall,
                         .location = name.location,
                         .function_name = absl::AsciiStrToUpper(name.text)};
+  if (cursor.parsed_names().functions.contains(call.function_name)) {
+    throw PlanError(name.location,
+                    "{} is a user-defined function, which needs a JVM; docs/functions.md lists the built-in ones",
+                    name.source);
+  }
   cursor.Expect("(");
   ParseArguments(cursor, call);
   ParseNullTreatment(cursor, call);

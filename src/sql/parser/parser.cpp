@@ -1,5 +1,7 @@
 #include "sql/parser/parser.h"
 
+#include <absl/strings/ascii.h>
+
 namespace lockstep {
 namespace {
 
@@ -42,7 +44,6 @@ Statement ParseCreate(TokenCursor& cursor) {
   cursor.RefuseAt("OR REPLACE", "use DROP and CREATE");
   CreateMode mode{.is_temporary = cursor.Accept("TEMPORARY")};
   cursor.Accept("SYSTEM");
-  cursor.RefuseAt("FUNCTION", "user-defined functions need a JVM; docs/functions.md lists the built-in ones");
   cursor.RefuseAt("CATALOG", "declare each table in the job with CREATE TABLE");
   const bool is_view = cursor.Accept("VIEW");
   if (!is_view && !cursor.Accept("TABLE")) cursor.ThrowExpected("TABLE or VIEW");
@@ -66,6 +67,70 @@ DropStatement ParseDrop(TokenCursor& cursor) {
   return drop;
 }
 
+SelectStatement ParseSelectStatement(TokenCursor& cursor) {
+  const size_t first_token_index = cursor.token_index();
+  SelectStatement select{.query = ParseQuery(cursor, /*allows_limit=*/true),
+                         .limit_location = cursor.location(),
+                         .token_digest = cursor.HashTokens(first_token_index)};
+  const bool has_fetch = cursor.Accept("FETCH FIRST") || cursor.Accept("FETCH NEXT");
+  if (has_fetch || cursor.Accept("LIMIT")) select.limit = cursor.ExpectInteger("a row count", 0, INT32_MAX);
+  if (has_fetch && !cursor.Accept("ROW ONLY")) cursor.Expect("ROWS ONLY");
+  return select;
+}
+
+bool IsAtDefaultCatalog(const TokenCursor& cursor) {
+  return cursor.IsAtName() && absl::AsciiStrToLower(cursor.Peek().text) == "default_catalog";
+}
+
+bool AcceptDefaultCatalog(TokenCursor& cursor) {
+  if (!IsAtDefaultCatalog(cursor) || !cursor.IsAt(".", 1)) return false;
+  cursor.TakeToken();
+  return cursor.Accept(".");
+}
+
+std::string ParseDeclaredDatabase(TokenCursor& cursor) {
+  const SyntaxName name = cursor.ExpectName("a database name");
+  if (!cursor.parsed_names().databases.contains(name.text)) {
+    throw PlanError(name.location,
+                    "'{}' does not exist; the only catalog is default_catalog, and CREATE DATABASE declares a database",
+                    name.text);
+  }
+  return name.text;
+}
+
+void ParseCreateDatabase(TokenCursor& cursor) {
+  const bool ignores_existing = cursor.Accept("IF NOT EXISTS");
+  AcceptDefaultCatalog(cursor);
+  const SyntaxName name = cursor.ExpectName("a database name");
+  if (!cursor.parsed_names().databases.insert(name.text).second && !ignores_existing) {
+    throw PlanError(name.location, "a database named '{}' already exists", name.text);
+  }
+  if (cursor.Accept("COMMENT")) cursor.ExpectString("a comment");
+  if (cursor.Accept("WITH")) ParseOptions(cursor);
+}
+
+void ParseUse(TokenCursor& cursor) {
+  if (cursor.Accept("CATALOG")) {
+    if (!IsAtDefaultCatalog(cursor)) cursor.ThrowExpected("default_catalog, which is the only catalog");
+    cursor.TakeToken();
+    return;
+  }
+  AcceptDefaultCatalog(cursor);
+  cursor.parsed_names().current_database = ParseDeclaredDatabase(cursor);
+}
+
+// A shared script often declares functions that a job does not call. ParseFunctionCall refuses a call.
+void ParseCreateFunction(TokenCursor& cursor) {
+  cursor.Accept("IF NOT EXISTS");
+  cursor.parsed_names().functions.insert(absl::AsciiStrToUpper(ParseTableName(cursor).text));
+  cursor.Expect("AS");
+  cursor.ExpectString("a class name");
+  if (cursor.Accept("LANGUAGE")) cursor.ExpectName("JAVA, SCALA or PYTHON");
+  for (bool has_jar = cursor.Accept("USING JAR"); has_jar; has_jar = cursor.Accept(", JAR"))
+    cursor.ExpectString("the path of the jar");
+  if (cursor.Accept("WITH")) ParseOptions(cursor);
+}
+
 void ParseStatementSet(TokenCursor& cursor, std::vector<Statement>& statements) {
   while (!cursor.Accept("END")) {
     if (cursor.Accept(";")) continue;
@@ -76,7 +141,12 @@ void ParseStatementSet(TokenCursor& cursor, std::vector<Statement>& statements) 
 }
 
 void ParseStatement(TokenCursor& cursor, std::vector<Statement>& statements) {
-  if (cursor.Accept("CREATE")) {
+  if (cursor.Accept("CREATE DATABASE")) {
+    ParseCreateDatabase(cursor);
+  } else if (cursor.Accept("CREATE FUNCTION") || cursor.Accept("CREATE TEMPORARY FUNCTION") ||
+             cursor.Accept("CREATE TEMPORARY SYSTEM FUNCTION")) {
+    ParseCreateFunction(cursor);
+  } else if (cursor.Accept("CREATE")) {
     statements.push_back(ParseCreate(cursor));
   } else if (cursor.Accept("DROP")) {
     statements.emplace_back(ParseDrop(cursor));
@@ -87,11 +157,14 @@ void ParseStatement(TokenCursor& cursor, std::vector<Statement>& statements) {
     ParseStatementSet(cursor, statements);
   } else if (cursor.Accept("EXECUTE") || cursor.IsAt("INSERT")) {
     statements.emplace_back(ParseInsert(cursor));
-  } else if (IsAtQuery(cursor)) {
-    throw PlanError(cursor.location(),
-                    "a query needs a sink; write INSERT INTO a table, such as one with 'connector' = 'print'");
-  } else if (!cursor.Accept("USE CATALOG DEFAULT_CATALOG") && !cursor.Accept("USE DEFAULT_DATABASE")) {
-    cursor.ThrowExpected("CREATE, DROP, INSERT, SET, RESET or a statement set");
+  } else if (IsAtQuery(cursor) || cursor.IsAt("(") || cursor.IsAt("TABLE")) {
+    statements.emplace_back(ParseSelectStatement(cursor));
+  } else if (cursor.Accept("USE")) {
+    ParseUse(cursor);
+  } else if (cursor.Accept("ADD JAR")) {
+    cursor.ExpectString("the path of the jar");
+  } else {
+    cursor.ThrowExpected("CREATE, DROP, INSERT, SELECT, USE, SET, RESET or a statement set");
   }
 }
 
@@ -110,17 +183,13 @@ std::vector<Statement> ParseStatements(TokenCursor& cursor) {
 SyntaxName ParseColumnName(TokenCursor& cursor) { return cursor.ExpectName("a column name"); }
 
 SyntaxName ParseTableName(TokenCursor& cursor) {
+  const bool has_catalog = AcceptDefaultCatalog(cursor);
+  const bool has_database = cursor.IsAt(".", 1);
+  const std::string database = has_database ? ParseDeclaredDatabase(cursor) : cursor.parsed_names().current_database;
+  if (has_database) cursor.Expect(".");
   SyntaxName name = cursor.ExpectName("a table name");
-  for (const std::string_view qualifier : {"default_catalog", "default_database"}) {
-    if (name.text == qualifier && cursor.Accept(".")) {
-      name = cursor.ExpectName("a table name");
-      name.is_qualified = true;
-    }
-  }
-  if (cursor.IsAt(".")) {
-    throw PlanError(name.location, "'{}' does not exist; all tables are in default_catalog.default_database",
-                    name.text);
-  }
+  name.is_qualified = has_catalog || has_database;
+  if (database != ParsedNames::kDefaultDatabase) name.database_prefix = database + '.';
   return name;
 }
 

@@ -26,7 +26,8 @@ SyntaxName ParseColumnName(TokenCursor& cursor);
 
 // Whether a query starts at `offset`.
 bool IsAtQuery(const TokenCursor& cursor, size_t offset = 0);
-SyntaxQueryPtr ParseQuery(TokenCursor& cursor);
+// With `allows_limit`, the caller parses a LIMIT or FETCH clause.
+SyntaxQueryPtr ParseQuery(TokenCursor& cursor, bool allows_limit = false);
 SyntaxQueryPtr ParseParenthesizedQuery(TokenCursor& cursor);
 SyntaxTablePtr ParseFromClause(TokenCursor& cursor);
 

@@ -128,7 +128,7 @@ bool IsAtQuery(const TokenCursor& cursor, size_t offset) {
   return cursor.IsAt("SELECT", offset) || cursor.IsAt("WITH", offset) || cursor.IsAt("VALUES", offset);
 }
 
-SyntaxQueryPtr ParseQuery(TokenCursor& cursor) {
+SyntaxQueryPtr ParseQuery(TokenCursor& cursor, bool allows_limit) {
   const TokenCursor::NestingGuard guard(cursor);
   SyntaxQuery query{.location = cursor.location()};
   cursor.RefuseAt("WITH RECURSIVE", "a stream query cannot read its own result");
@@ -141,6 +141,7 @@ SyntaxQueryPtr ParseQuery(TokenCursor& cursor) {
   cursor.RefuseAt("INTERSECT", "it keeps every row forever; use a window join with EXISTS");
   cursor.RefuseAt("EXCEPT", "its result updates; use a window join with NOT EXISTS");
   for (const std::string_view pattern : {"ORDER BY", "LIMIT", "FETCH"}) {
+    if (allows_limit && pattern != "ORDER BY") break;
     cursor.RefuseAt(pattern, "the output of a stream has no order; use ROW_NUMBER for the top rows of each window");
   }
   if (inputs.size() == 1 && query.with_queries.empty()) return inputs[0];

@@ -24,7 +24,10 @@ using OptionMap = std::map<std::string, TableOption>;
 struct SyntaxName {
   std::string text;
   SqlLocation location;
-  bool is_qualified = false;  // A table name that follows its database, and so names no WITH query.
+  bool is_qualified = false;    // A table name that follows its database, and so names no WITH query.
+  std::string database_prefix;  // Of a table outside the default database: that database's name and a dot.
+
+  std::string GetCatalogName() const { return database_prefix + text; }
 };
 
 // A type with the constraints that DataType does not carry.
@@ -227,11 +230,20 @@ struct InsertStatement {
   std::string token_digest;  // Without the sink.
 };
 
+// A query without a sink.
+struct SelectStatement {
+  SyntaxQueryPtr query;
+  std::optional<int> limit;
+  SqlLocation limit_location;
+  std::string token_digest;
+};
+
 struct SetStatement {
   SyntaxName key;
   std::optional<std::string> value;  // std::nullopt for RESET.
 };
 
-using Statement = std::variant<CreateTableStatement, CreateViewStatement, DropStatement, InsertStatement, SetStatement>;
+using Statement = std::variant<CreateTableStatement, CreateViewStatement, DropStatement, InsertStatement,
+                               SelectStatement, SetStatement>;
 
 }  // namespace lockstep

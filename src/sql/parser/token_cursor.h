@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,15 @@ struct ParsedOption {
   std::string key;
   std::string value;
   SqlLocation location;
+};
+
+// What the statements so far have declared, and no later stage needs.
+struct ParsedNames {
+  static constexpr char kDefaultDatabase[] = "default_database";
+
+  std::set<std::string> databases = {kDefaultDatabase};
+  std::string current_database = kDefaultDatabase;
+  std::set<std::string> functions;  // In upper case.
 };
 
 // The position of a recursive-descent parser in the tokens of `sql`, which must outlive it. A pattern is a sequence of
@@ -58,6 +68,7 @@ class TokenCursor {
 
   // The parser records each option and setting here, also one that a later one replaces.
   std::vector<ParsedOption>& parsed_options() { return parsed_options_; }
+  ParsedNames& parsed_names() { return parsed_names_; }
 
   // Parses one or more elements separated by commas.
   template <typename Parse>
@@ -82,6 +93,7 @@ class TokenCursor {
 
   std::vector<Token> tokens_;
   std::vector<ParsedOption> parsed_options_;
+  ParsedNames parsed_names_;
   size_t index_ = 0;
   int nesting_depth_ = 0;
 };

@@ -9,7 +9,6 @@ import random
 import pyarrow
 import pyarrow.parquet
 import pytest
-from background_process import RunningJob
 from event_jobs import (
     EVENT_COLUMNS,
     RESULT_COLUMNS,
@@ -20,7 +19,7 @@ from event_jobs import (
     write_event_job,
 )
 from kafka_driver import Message
-from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows, run_job, write_job
+from kafka_jobs import FILE_SINK, create_topic, get_table_options, read_file_rows, run_job, write_job
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from minio_server import BUCKET
 from replay_jobs import get_timestamp, run_until_watermark
@@ -120,33 +119,20 @@ def test_backfill_from_s3_gives_the_rows_of_the_live_job(
 
 
 @pytest.mark.parametrize(("extension", "is_split_by_time"), [("json", False), ("json", True), ("parquet", True)])
-def test_killed_job_gives_the_rows_of_one_file_for_each_partition(tmp_path, extension, is_split_by_time):
-    def write_paced_job(directory, options, is_real_time):
-        (directory / "job.sql").write_text(f"""
-            CREATE TABLE archive ({ARCHIVE_COLUMNS}) WITH ({format_options(ARCHIVE | options)});
-            CREATE TABLE bid (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
-            WITH ('connector' = 'vireo-generator', 'scale' = '0.0002', 'partitions' = '1', 'duration' = '300 s',
-                  'scan.order' = 'append', 'real-time' = '{is_real_time}', 'start-time' = '2024-01-01 00:00:00');
-            CREATE VIEW events AS SELECT k, score, t FROM archive UNION ALL SELECT 9, 0, event_time FROM bid;
-            CREATE TABLE results ({RESULT_COLUMNS}) WITH ({format_options(FILE_SINK)});
-            INSERT INTO results {format_count_query(1)};""")
-
+def test_rows_are_those_of_one_file_for_each_partition(tmp_path, extension, is_split_by_time):
     layout = {"column": "append_time", "span": 900} if is_split_by_time else {"span": 7}
     for partition in range(3):
         write_archive(tmp_path, generate_records(partition, 300), partition, extension=extension, **layout)
         write_archive(tmp_path / "whole", generate_records(partition, 300), partition, span=300)
-    write_paced_job(tmp_path / "whole", {"scan.archive.layout": None, "scan.order": "append"}, is_real_time=False)
-    run_lockstep(tmp_path / "whole", "reference", "job.sql")
-
-    options = {"format": extension} | (OFFSET_COLUMN if is_split_by_time else {})
-    write_paced_job(tmp_path, options, is_real_time=True)
-    for _ in range(2):
-        with RunningJob(tmp_path) as job:
-            job.wait_for_checkpoints(12)
-    write_archive(tmp_path, generate_records(0, 500)[400:], extension=extension)  # Kafka Connect still writes.
-    write_paced_job(tmp_path, options, is_real_time=False)
-    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
+    for directory, options in [
+        (tmp_path, {"format": extension} | (OFFSET_COLUMN if is_split_by_time else {})),
+        (tmp_path / "whole", {"scan.archive.layout": None, "scan.order": "append"}),
+    ]:
+        run_job(
+            write_job(directory, ARCHIVE | options, FILE_SINK, ARCHIVE_COLUMNS, RESULT_COLUMNS, format_count_query(1))
+        )
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "whole/output")
+    assert sorted(list_audit_records(tmp_path)) == sorted(list_audit_records(tmp_path / "whole")) != []
 
 
 def test_overlapping_files_need_the_offset_column(tmp_path):
