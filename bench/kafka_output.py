@@ -31,6 +31,7 @@ MIN_SAMPLED_KEY_COUNT = 10_000
 CORE_COUNT = len(os.sched_getaffinity(0))
 SHARD_COUNT = min(math.ceil(CORE_COUNT / 2), 12)
 CLOCK_OVERRIDE_KINDS = ("raise_clock", "shift_timestamps", "ignore_timestamps")
+MAX_RECORD_TICK = 10**12  # The end of a table is later.
 STEP_END_OVERRIDE_KINDS = ("idle", "active", "end_partition", "propagate_idleness")
 
 
@@ -209,6 +210,8 @@ def convert_step_end_overrides(overrides: list[str]) -> list[str]:
         if override["kind"] not in STEP_END_OVERRIDE_KINDS:
             raise ValueError(f"a sample cannot replay the override {override}")
         if step := override["step"]:
+            if step["tick"] > MAX_RECORD_TICK:
+                continue
             tick = step["tick"] * TICK_INTERVAL_MS + min(step["index"], TICK_INTERVAL_MS - 1)
             override["step"] = {"tick": tick, "index": 0}
         converted.append(json.dumps(override))

@@ -38,11 +38,10 @@ void AppendEmptyPartitionEnds(const proto::Manifest& manifest, std::vector<Water
   }
 }
 
-// A bounded table ends after its last record. An idle one would then fire the windows that the job has skipped, and an
-// active one would omit the last watermark with which it skipped them. So all tables end together, after every record.
-void DeferTableEnds(const PhysicalPlan& plan, std::vector<WatermarkOverride>& overrides) {
-  if (std::ranges::count(overrides, Kind::kPropagateIdleness, &WatermarkOverride::kind) == 0) return;
-  for (const auto& [table_index, source] : plan.connectors.sources) {
+}  // namespace
+
+void DeferTableEnds(const JobConnectors& connectors, std::vector<WatermarkOverride>& overrides) {
+  for (const auto& [table_index, source] : connectors.sources) {
     const auto& options = source->GetWatermarkOptions();
     if (source->IsBounded() || options.order != ScanOrder::kAppend) continue;
     overrides.push_back({.kind = Kind::kEndPartition,
@@ -50,8 +49,6 @@ void DeferTableEnds(const PhysicalPlan& plan, std::vector<WatermarkOverride>& ov
                          .step = MakeStep(kMaxClock / options.tick_interval_ms + 1)});
   }
 }
-
-}  // namespace
 
 std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan) {
   const std::vector<TablePtr>& tables = plan.logical_plan.tables;
@@ -68,7 +65,7 @@ std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob&
   }
   std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
   AppendEmptyPartitionEnds(job.manifest, overrides);
-  DeferTableEnds(plan, overrides);
+  DeferTableEnds(plan.connectors, overrides);
   for (const WatermarkOverride& entry : overrides) {
     // The table of a removed query's hint is no longer in the plan, or only reserves its index.
     const int table_index = GetTableIndex(entry.partition_id);

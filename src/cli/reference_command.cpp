@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "audit/consumed_skips.h"
+#include "audit/override_export.h"
 #include "audit/replay_input.h"
 #include "checkpoint/audit_trail.h"
 #include "cli/commands.h"
@@ -173,6 +174,7 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
     passes = ReplayStoredJob(arguments, job, options, check_input);
   }
   check_input();
+  if (arguments.ends_at_stop) DeferTableEnds(job.connectors, options.overrides);
 
   std::mutex late_record_mutex;
   std::ofstream late_record_file;

@@ -76,10 +76,14 @@ def count_committed_events(directory):
     return sum(row["event_count"] for row in read_file_rows(directory))
 
 
+def is_table_end(entry):
+    return entry.get("kind") == "end_partition" and (entry["step"] or {}).get("tick", 0) > 10**12
+
+
 def read_audit(directory, option):
-    """`option` is --json for the totals, --records or --overrides. The lines that only name a partition are omitted."""
+    """`option` is --json for the totals, --records or --overrides. It omits the lines that every export has."""
     entries = map(json.loads, run_lockstep(directory, "audit", "job.sql", option).stdout.splitlines())
-    return [entry for entry in entries if entry.get("kind") != "name_partition"]
+    return [entry for entry in entries if entry.get("kind") != "name_partition" and not is_table_end(entry)]
 
 
 def list_audit_records(directory):
