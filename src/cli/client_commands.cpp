@@ -121,7 +121,8 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
     return fmt::print("{}", FormatDryRunReport(*report));
   const Json reply = SendSubmission(options, job.is_dry_run ? "/api/v1/dry-run" : "/api/v1/jobs", spec, job.path);
   const ChangeReport changes = DecodeChangeReport(reply.value("changes", Json::array()));
-  if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport({changes, reply.value("refusal_without_stop", "")}));
+  // The cluster itself drains a running job whose edit needs that.
+  if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport({changes}));
   if (reply.contains("warning")) fmt::print(stderr, "warning: {}\n", reply["warning"].get<std::string>());
   fmt::print("{}", FormatChangeReport(changes));
   const Json accepted = WaitForStart(options, job_path, reply);
@@ -136,7 +137,8 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
 void AddSubmitCommand(CLI::App& app) {
   auto client = std::make_shared<ClientArguments>();
   auto job = std::make_shared<JobArguments>();
-  CLI::App& command = *app.add_subcommand("submit", "Start a job on a cluster, or resume a stopped or failed one");
+  CLI::App& command =
+      *app.add_subcommand("submit", "Start a job on a cluster, edit a running one, or resume a stopped one");
   job->AddTo(command);
   command.add_option("--name", client->job_name, "The job's name (default: the file's, without its extension)");
   auto waits = std::make_shared<bool>(false);

@@ -197,6 +197,8 @@ void Leader::HandleTick() {
     return host_.EndTerm(std::nullopt);
   }
   if (planned_change_) planned_change_->HandleTick();
+  // An edit that is refused erases its entry.
+  for (auto edit = live_edits_.begin(); edit != live_edits_.end();) (edit++)->second.HandleTick();
   recovery_tick_count_ = std::max(recovery_tick_count_ - 1, 0);
   const bool is_recovering = recovery_tick_count_ > 0 &&
                              std::ranges::any_of(jobs_, [](const auto& item) { return item.second->IsRecovering(); });
@@ -284,10 +286,14 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_ac
                        const FailureHandler& on_failure) {
   const std::string& name = spec.name();
   const auto existing = jobs_.find(name);
-  if ((existing != jobs_.end() && !existing->second->has_ended()) || !admitting_names_.insert(name).second) {
-    return on_failure(DescribeFailure(
-        std::make_exception_ptr(PlanError("job '{}' is running; stop it first, or choose another name", name))));
-  }
+  const auto refuse_job = [&](std::string_view reason) {
+    on_failure(DescribeFailure(std::make_exception_ptr(PlanError("job '{}' is {}", name, reason))));
+  };
+  if (live_edits_.contains(name)) return refuse_job("being edited; repeat the command once that edit has ended");
+  const bool is_active = existing != jobs_.end() && !existing->second->has_ended();
+  if (is_active && spec.allows_changes()) return StartLiveEdit(spec, on_accepted, on_failure);
+  if (is_active || !admitting_names_.insert(name).second)
+    return refuse_job("running; stop it first, choose another name, or edit it with --allow-changes");
   // The append finds a retirement that a successor has written since the last one.
   log_.Persist(scope_.Guard([=, this] { RunAdmission(spec, on_accepted, on_failure); }));
 }
@@ -321,11 +327,31 @@ void Leader::RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on
       fail_admission);
 }
 
-void Leader::StartSubmittedJob(const proto::JobRecord& record) {
+void Leader::StartLiveEdit(const proto::JobSpec& spec, const AdmissionHandler& on_accepted,
+                           const FailureHandler& on_failure) {
+  const auto on_admitted = [this, name = spec.name(), on_accepted](const Admission& admission,
+                                                                   const SinkDestinations& kept_claims) {
+    live_edits_.erase(name);
+    *FindJob(log_.entry(), name) = admission.record;
+    jobs_.at(name)->EndHeldAttempt();
+    log_.Persist(scope_.Guard([admission, on_accepted] { on_accepted(admission); }));
+    // The job's id is durable already, and its next attempt starts only after a later append.
+    StartSubmittedJob(admission.record, kept_claims);
+  };
+  const auto on_refused = [this, name = spec.name(), on_failure](const proto::Failure& failure) {
+    live_edits_.erase(name);
+    on_failure(failure);
+  };
+  live_edits_.try_emplace(spec.name(), context_, log_, *jobs_.at(spec.name()), spec,
+                          LiveEdit::Callbacks{on_admitted, on_refused});
+}
+
+void Leader::StartSubmittedJob(const proto::JobRecord& record, const SinkDestinations& kept_claims) {
   admitting_names_.erase(record.name());
   reservations_->ReleaseJobIds(record.name());
   if (!IsJobActive(record)) return;
   AddCoordinator(record.name());
+  jobs_.at(record.name())->AdoptClaims(kept_claims);
   if (view_ && !is_changing_view_) jobs_.at(record.name())->Start(*view_);
 }
 

@@ -12,6 +12,7 @@
 #include "cluster/jobs/job_admission.h"
 #include "cluster/jobs/job_coordinator.h"
 #include "cluster/jobs/job_monitor.h"
+#include "cluster/jobs/live_edit.h"
 #include "cluster/jobs/planned_change.h"
 #include "cluster/membership/membership.h"
 
@@ -61,7 +62,8 @@ class Leader {
   // Lets another node start a term at once.
   void Resign();
 
-  // Starts a job, or resumes the stopped or failed one with this name. Exactly one handler runs unless the term ends.
+  // Starts a job, resumes the stopped or failed one with this name, or edits the running one if `spec` allows changes.
+  // Exactly one handler runs unless the term ends.
   void SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
 
   // Does nothing to a job that is not running. `on_durable` runs once the log has the request, unless the term ends.
@@ -78,7 +80,8 @@ class Leader {
   void LoadFinishedJobs();
   void AddCoordinator(const std::string& name);
   void RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
-  void StartSubmittedJob(const proto::JobRecord& record);
+  void StartLiveEdit(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
+  void StartSubmittedJob(const proto::JobRecord& record, const SinkDestinations& kept_claims = {});
   void AddJoinContacts();
   bool HasExcludedParent(uint64_t node_id) const;  // In the control tree of `view_`.
   void ExcludeNode(uint64_t node_id, std::string_view reason);
@@ -98,6 +101,7 @@ class Leader {
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
   std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.
   std::map<std::string, JobMonitor> monitors_;                   // By job name.
+  std::map<std::string, LiveEdit> live_edits_;                   // By job name.
   std::optional<PlannedChange> planned_change_;
   EndedJobCollector collector_{context_};
   std::set<std::string> admitting_names_;

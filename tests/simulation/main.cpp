@@ -137,6 +137,7 @@ void PrintSummary(std::span<const Outcome> outcomes, size_t workload_count) {
     total.fault_count += outcome.result.fault_count;
     total.checkpoint_count += outcome.result.checkpoint_count;
     total.recovery_count += outcome.result.recovery_count;
+    total.edit_count += outcome.result.edit_count;
     total.simulated_time += outcome.result.simulated_time;
     total.trace_hash ^= outcome.result.trace_hash;
     const std::chrono::duration<double> recovery_time = outcome.result.recovery_time;
@@ -147,6 +148,7 @@ void PrintSummary(std::span<const Outcome> outcomes, size_t workload_count) {
       "{:016x}\n",
       CountOutcomes(outcomes, Outcome::State::kPassed), outcomes.size(), workload_count, total.fault_count,
       total.recovery_count, total.checkpoint_count, total.simulated_time / std::chrono::minutes(1), total.trace_hash);
+  if (total.edit_count != 0) fmt::print("{} edits were applied\n", total.edit_count);
   if (recovery_seconds.empty()) return;
   std::ranges::sort(recovery_seconds);
   const size_t count = recovery_seconds.size();
@@ -183,6 +185,7 @@ int main(int argc, char** argv) {
                                                      {"slow-network", ScheduleKind::kSlowNetwork},
                                                      {"lost-broker", ScheduleKind::kLostBroker},
                                                      {"fault-free", ScheduleKind::kFaultFree},
+                                                     {"edits", ScheduleKind::kEdits},
                                                      {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;
   CLI::App app("Runs Lockstep clusters on a simulated clock, network, store and sink, and checks their promises.");

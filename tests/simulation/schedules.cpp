@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "simulation/faults.h"
+#include "simulation/job_versions.h"
 #include "simulation/simulated_job.h"
 
 namespace lockstep {
@@ -31,10 +33,12 @@ class Schedule {
   Schedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options)
       : workloads_(workloads),
         options_(options),
-        is_ordinary_(options.kind != ScheduleKind::kFaults && options.kind != ScheduleKind::kFaultFree),
+        is_ordinary_(options.kind != ScheduleKind::kFaults && options.kind != ScheduleKind::kFaultFree &&
+                     options.kind != ScheduleKind::kEdits),
         scheduler_(seed),
         cluster_(
-            scheduler_, [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->plan(); },
+            scheduler_,
+            [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->ProvidePlan(spec); },
             is_ordinary_) {
     current_scheduler = &scheduler_;
   }
@@ -43,6 +47,7 @@ class Schedule {
   ScheduleResult Run() {
     switch (options_.kind) {
       case ScheduleKind::kFaults:
+      case ScheduleKind::kEdits:
         RunFaults();
         break;
       case ScheduleKind::kRecovery:
@@ -68,6 +73,7 @@ class Schedule {
     for (const auto& job : jobs_) {
       job->CheckOutcome();
       result_.checkpoint_count += job->saved_checkpoint_id();
+      result_.edit_count += job->edit_count();
       result_.recovery_count += job->record().recovery_count();
     }
     RunFor(0s);
@@ -98,6 +104,8 @@ class Schedule {
     const Duration input_end_time = last_end_time + scheduler_.DrawDuration(100ms, 2s);
     AddJob(input_end_time, scheduler_.DrawChoice<Duration>({300ms, 1s, 1s, 3s}), true);
     if (scheduler_.DrawChance(0.15)) AddJob(input_end_time, 1s, false);
+    for (uint64_t count = options_.kind == ScheduleKind::kEdits ? scheduler_.DrawInteger(2, 12) : 0; count > 0; --count)
+      scheduler_.Schedule(scheduler_.DrawDuration(1s, input_end_time), [this] { jobs_.front()->SubmitEdit(); });
 
     RunFor(last_end_time);
     SimulatedJob& job = *jobs_.front();
@@ -267,9 +275,11 @@ class Schedule {
     do {
       workload = &workloads_[scheduler_.DrawInteger(0, workloads_.size() - 1)];
     } while (should_succeed && !workload->expected_rows);
-    jobs_.push_back(std::make_unique<SimulatedJob>(
-        cluster_, *workload,
-        SimulatedJobOptions{std::to_string(jobs_.size()), input_end_time, is_ordinary_, checkpoint_interval}));
+    const bool is_edited = options_.kind == ScheduleKind::kEdits;
+    if (is_edited) workload = &edited_workloads_.emplace_back(DuplicateSinks(*workload));
+    jobs_.push_back(std::make_unique<SimulatedJob>(cluster_, *workload,
+                                                   SimulatedJobOptions{std::to_string(jobs_.size()), input_end_time,
+                                                                       is_ordinary_, checkpoint_interval, is_edited}));
   }
 
   void OperateJobs() {
@@ -322,6 +332,7 @@ class Schedule {
   }
 
   const std::vector<Workload>& workloads_;
+  std::deque<Workload> edited_workloads_;
   ScheduleOptions options_;
   bool is_ordinary_;
   Scheduler scheduler_;

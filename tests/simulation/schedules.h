@@ -20,6 +20,8 @@ enum class ScheduleKind {
   kSlowNetwork,
   // An outage of the broker must move nothing. A node that alone loses it must leave within 5 s, stay away, and return.
   kLostBroker,
+  // As kFaults, with edits that add, remove and replace queries of the running job (job_versions.h).
+  kEdits,
   // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.
   kFaultFree,
   // No fault. Links and store requests per node must stay within a multiple of the square root of the node count.
@@ -36,6 +38,7 @@ struct ScheduleResult {
   uint64_t fault_count = 0;
   uint64_t checkpoint_count = 0;
   uint64_t recovery_count = 0;
+  uint64_t edit_count = 0;
   Duration simulated_time{};
   Duration recovery_time{};  // kRecovery, kSlowNode and kLostBroker only.
 };

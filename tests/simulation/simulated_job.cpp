@@ -13,6 +13,7 @@
 #include "physical/node_properties.h"
 #include "physical/sink_order.h"
 #include "reference/driver/override_text.h"
+#include "simulation/job_versions.h"
 #include "simulation/simulated_sinks.h"
 
 namespace lockstep {
@@ -52,6 +53,7 @@ SimulatedJob::SimulatedJob(SimulatedCluster& cluster, const Workload& workload, 
     spec_.set_reference_fraction(scheduler.DrawChoice<double>({0, 0, 0, 0, 0.5, 1}));
     spec_.set_planner_seed(scheduler.DrawSeed());
   }
+  if (options.is_edited) spec_.set_sql(DrawNextVersion(scheduler, workload.plan, ""));
   try {
     CreatePlan(options, !options.is_ordinary && workload.expected_rows && scheduler.DrawChance(0.5));
   } catch (const PlanError&) {
@@ -94,6 +96,10 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
       CreatePhysicalPlan(workload_.plan, std::move(connectors), {spec_.reference_fraction(), spec_.planner_seed()}));
 }
 
+std::shared_ptr<const PhysicalPlan> SimulatedJob::ProvidePlan(const proto::JobSpec& spec) const {
+  return spec.sql().empty() ? plan_ : PlanVersion(*plan_, spec);
+}
+
 void SimulatedJob::RecordViolation(const std::string& message) {
   cluster_.scheduler().RecordViolation(fmt::format("{}: {}", workload_.directory.filename().string(), message));
 }
@@ -105,8 +111,10 @@ void SimulatedJob::ObserveLog() {
     const std::string previous_key = record_.manifest_key();
     record_ = record != nullptr ? *record : proto::JobRecord();
     if (record_.manifest_key() == previous_key) return;
-    saved_checkpoint_id_ =
-        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()).checkpoint_id() : 0;
+    const proto::Manifest manifest =
+        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()) : proto::Manifest();
+    if (record != nullptr) spec_.set_sql(manifest.spec().sql());
+    saved_checkpoint_id_ = manifest.checkpoint_id();
     if (saved_checkpoint_id_ >= released_checkpoint_id_) return;
     RecordViolation(fmt::format("P2: the log is back at checkpoint {}, after checkpoint {} was acknowledged",
                                 saved_checkpoint_id_, released_checkpoint_id_));
@@ -123,12 +131,32 @@ void SimulatedJob::CheckRelease(uint64_t checkpoint_id) {
 }
 
 void SimulatedJob::SubmitIfIdle() {
-  if (!record_.name().empty() && record_.state() != proto::JobRecord::STOPPED) return;
+  if (record_.name().empty() || record_.state() == proto::JobRecord::STOPPED) SubmitSpec(spec_);
+}
+
+void SimulatedJob::SubmitEdit() {
+  proto::JobSpec spec = spec_;
+  spec.set_sql(DrawNextVersion(cluster_.scheduler(), workload_.plan, spec.sql()));
+  spec.set_allows_changes(true);
+  spdlog::info("EDIT of job '{}' from version {} to {}", name(), spec_.sql(), spec.sql());
+  SubmitSpec(spec);
+}
+
+void SimulatedJob::SubmitSpec(const proto::JobSpec& spec) {
   const std::optional<int> machine_index = cluster_.FindLeaderMachine();
   Node* node = machine_index ? cluster_.FindNode(*machine_index) : nullptr;
   if (node == nullptr) return;
-  node->CallLeader([spec = spec_](Leader* leader, const std::string&) {
-    if (leader != nullptr) leader->SubmitJob(spec, [](const Admission&) {}, [](const proto::Failure&) {});
+  const auto on_accepted = [this](const Admission& admission) {
+    if (admission.changes.empty()) return;
+    spdlog::info("{}", FormatChangeReport(admission.changes));
+    ++edit_count_;
+  };
+  const auto on_failure = [this](const proto::Failure& failure) {
+    spdlog::info("job '{}' is refused: {}", name(), failure.message());
+    if (failure.message().starts_with("internal error")) RecordViolation(failure.message());
+  };
+  node->CallLeader([=](Leader* leader, const std::string&) {
+    if (leader != nullptr) leader->SubmitJob(spec, on_accepted, on_failure);
   });
 }
 
@@ -185,10 +213,18 @@ void SimulatedJob::CheckOutcome() {
     return;
   }
   if (!expected_rows) return RecordViolation("the job has finished, but the reference fails");
+  const proto::Manifest manifest = ReadManifest(cluster_.observed_store(), record_.manifest_key());
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
     std::vector<std::string> rows;
     sink->GetReader().ReadCommitted([&](std::string_view payload) { rows.emplace_back(payload); });
     std::ranges::sort(rows);
+    if (!IsSinkComplete(manifest, table_index)) {
+      std::vector<std::string> excess_rows;
+      std::ranges::set_difference(rows, (*expected_rows)[table_index], std::back_inserter(excess_rows));
+      if (excess_rows.empty()) continue;
+      return RecordViolation(fmt::format("P1: the edited sink '{}' has the unexpected row {}",
+                                         workload_.plan.tables[table_index]->name, excess_rows.front()));
+    }
     if (rows != (*expected_rows)[table_index]) {
       return RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,
                                          DescribeDifference(rows, (*expected_rows)[table_index])));

@@ -14,6 +14,7 @@ struct SimulatedJobOptions {
   Duration input_end_time{};
   bool is_ordinary = false;  // As for SimulatedCluster.
   Duration checkpoint_interval{};
+  bool is_edited = false;  // The workload must be a result of DuplicateSinks.
 };
 
 // One job of a simulation: its paced input, its sinks, the operator who submits it, and the checks of its promises,
@@ -23,6 +24,7 @@ class SimulatedJob {
   SimulatedJob(SimulatedCluster& cluster, const Workload& workload, const SimulatedJobOptions& options);
 
   const std::shared_ptr<const PhysicalPlan>& plan() const { return plan_; }
+  std::shared_ptr<const PhysicalPlan> ProvidePlan(const proto::JobSpec& spec) const;
   const std::string& name() const { return spec_.name(); }
 
   // Reads the log, and checks that no checkpoint that it ever had is lost (P2). Call it often, and after a power loss.
@@ -31,6 +33,10 @@ class SimulatedJob {
   // Submits the job if the log lacks it or has it stopped.
   void SubmitIfIdle();
 
+  // Submits another version with --allow-changes, in whatever state the job is.
+  void SubmitEdit();
+
+  uint64_t edit_count() const { return edit_count_; }  // Of those that a leader has confirmed.
   uint64_t saved_checkpoint_id() const { return saved_checkpoint_id_; }
   const proto::JobRecord& record() const { return record_; }
   bool HasEnded() const;
@@ -48,6 +54,7 @@ class SimulatedJob {
   };
 
   void CreatePlan(const SimulatedJobOptions& options, bool is_live);
+  void SubmitSpec(const proto::JobSpec& spec);
   void CheckRelease(uint64_t checkpoint_id);
   ReferenceInput GetReferenceInput();
   void CheckMarkers(const ReferenceInput& input, int table_index, const std::vector<std::string>& rows);
@@ -59,6 +66,7 @@ class SimulatedJob {
   std::shared_ptr<const PhysicalPlan> plan_;
   bool is_live_ = false;
   proto::JobRecord record_;
+  uint64_t edit_count_ = 0;
   uint64_t saved_checkpoint_id_ = 0;
   uint64_t released_checkpoint_id_ = 0;
   std::map<int, MarkerHistory> marker_histories_;  // By table index.

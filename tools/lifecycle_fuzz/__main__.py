@@ -15,6 +15,7 @@ from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 
 from .checker import ViolationError
+from .cluster_sequence import ClusterSequence
 from .edits import Profile
 from .sequence import STEP_WEIGHTS, LifecycleSequence, Settings
 
@@ -45,7 +46,12 @@ def run_sequence(
     settings: Settings, driver: KafkaDriver, seed: int, failure_directory: Path
 ) -> collections.Counter[str]:
     with tempfile.TemporaryDirectory(prefix="lockstep-lifecycle-", ignore_cleanup_errors=True) as directory:
-        sequence = LifecycleSequence(settings, driver, Path(directory), seed)
+        profile = settings.profiles[seed % len(settings.profiles)]
+        sequence = (
+            ClusterSequence(settings, driver, Path(directory), seed)
+            if profile == "cluster"
+            else LifecycleSequence(settings, driver, Path(directory), seed, profile)
+        )
         try:
             sequence.run_steps()
         except ViolationError as error:

@@ -8,7 +8,8 @@ from typing import Literal, get_args
 from .job import Destination, Job, Logic, Query, Shape
 
 # "spill" adds queries that share operators, and memory limits. "avro" adds rolling Avro sinks. Each favours its edits.
-Profile = Literal["basic", "spill", "avro", "declarations"]
+# "cluster" takes one of the others, and edits the job while it runs.
+Profile = Literal["basic", "spill", "avro", "declarations", "cluster"]
 MAX_WATERMARK_DELAY_SECONDS = 3
 SHARED_SHAPES: list[Shape] = ["ordered", "session"]
 EDIT_KINDS = [
@@ -24,7 +25,7 @@ EDIT_KINDS = [
     "logic",
     "logic",
 ]
-PROFILE_EDIT_KINDS = {
+PROFILE_EDIT_KINDS: dict[Profile, list[str]] = {
     "basic": [],
     "spill": ["query order", "query order", "remove or add again", "add"] * 3,
     "avro": ["codec", "codec", "destination", "remove or add again"] * 3,

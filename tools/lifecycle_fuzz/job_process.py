@@ -1,4 +1,4 @@
-"""One invocation of `lockstep run`."""
+"""One invocation of `lockstep run` or `lockstep cluster start`."""
 
 import contextlib
 import os
@@ -10,12 +10,12 @@ from pathlib import Path
 class JobProcess:
     """It leads a process group of its own, which contains its nodes."""
 
-    def __init__(self, binary: Path, sql_path: Path, arguments: list[str], node_count: int) -> None:
-        self._log_path = sql_path.with_suffix(".log")
-        options = f"--allow-changes --nodes {node_count} --parallelism 1 --checkpoint-interval 100ms --log-level debug"
-        command = [str(binary), "run", sql_path.name, *arguments, *options.split()]
+    def __init__(self, binary: Path, log_path: Path, arguments: list[str], node_count: int) -> None:
+        self._log_path = log_path
+        options = f"--nodes {node_count} --parallelism 1 --log-level debug"
+        command = [str(binary), *arguments, *options.split()]
         with self._log_path.open("wb") as log:
-            self._process = subprocess.Popen(command, cwd=sql_path.parent, stdout=log, stderr=log, process_group=0)
+            self._process = subprocess.Popen(command, cwd=log_path.parent, stdout=log, stderr=log, process_group=0)
 
     def get_exit_status(self) -> int | None:
         return self._process.poll()
@@ -30,12 +30,12 @@ class JobProcess:
         if self._process.poll() is None:
             os.killpg(self._process.pid, signal_number)
 
-    def pause_node(self, node_index: int) -> None:
+    def signal_node(self, node_index: int, signal_number: signal.Signals) -> None:
         if self._process.poll() is None:
             process_id = self._process.pid
             node_ids = Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split() or [str(process_id)]
             with contextlib.suppress(ProcessLookupError):
-                os.kill(int(node_ids[node_index % len(node_ids)]), signal.SIGSTOP)
+                os.kill(int(node_ids[node_index % len(node_ids)]), signal_number)
 
     def request_stop(self) -> None:
         self._process.terminate()

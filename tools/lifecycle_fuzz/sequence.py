@@ -32,6 +32,7 @@ SKIP_ADVICE = re.compile(r"add '([^']+)' to the option '([\w.-]+)'")
 HANDOVER_REFUSAL = re.compile("is retired|has not been stopped|has not drained")
 # The fuzzer's state is small, so only these limits make it spill. The last does not.
 MEMORY_LIMITS = ["4KiB", "16KiB", "16KiB", "1GiB"]
+JOB_ARGUMENTS = ["--allow-changes", "--checkpoint-interval", "100ms"]
 STEP_WEIGHTS = {
     "edit": 8,
     "restart": 2,
@@ -65,11 +66,11 @@ class Store:
 class LifecycleSequence:
     """The job is running between steps."""
 
-    def __init__(self, settings: Settings, driver: KafkaDriver, directory: Path, seed: int) -> None:
+    def __init__(self, settings: Settings, driver: KafkaDriver, directory: Path, seed: int, profile: Profile) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self._settings, self._driver, self._directory = settings, driver, directory
         self._random = random.Random(seed)
-        self._profile = settings.profiles[seed % len(settings.profiles)]
+        self._profile = profile
         self._generator = JobGenerator(self._random, f"seed-{seed}", settings.has_plain_files, self._profile)
         self._store = Store(["--store", "store-0"], self._generator.draw_job())
         self._stores = [self._store]
@@ -79,6 +80,7 @@ class LifecycleSequence:
         self._skipped_ids: dict[str, list[str]] = collections.defaultdict(list)  # By option.
         self._processes: list[JobProcess] = []
         self._started_job = self._store.job
+        self._first_tried_process_index = 0
         self._node_count = 1
         self._memory_arguments: list[str] = []
         self.topics = {self._store.job.topic}
@@ -119,16 +121,14 @@ class LifecycleSequence:
         self.counts["rows checked"] += sum(len(snapshots[-1].rows) for snapshots in self._snapshots.values())
 
     def _edit_job(self) -> None:
-        self._end_job()
-        has_stopped_cleanly = self._processes[-1].get_exit_status() == 0
+        can_drain = self._prepare_edit()
         previous_job = self._store.job
         edit = self._generator.draw_edit(previous_job, len(self._events))
-        first_process_index = len(self._processes)
         is_accepted = self._try_job(edit.job)
         self._record_step(f"edit {'accepted' if is_accepted else 'refused'}: {edit.kind}")
-        log = "".join(process.read_log() for process in self._processes[first_process_index:])
+        log = self._read_submission_log()
         if not is_accepted:
-            if has_stopped_cleanly and "stop it first" in log:
+            if can_drain and "stop it first" in log:
                 raise ViolationError("edit refused after a clean stop", log[-500:])
             return self._resume_job()
         # A sink's name can end with the digest of its hint, and with its table id if an earlier table has that name.
@@ -138,6 +138,15 @@ class LifecycleSequence:
         for destination in previous_job.get_destinations() - edit.job.get_destinations():
             if path := next((self._directory / destination.name).glob("_pending/**/part-*"), None):
                 raise ViolationError("abandoned output", f"{edit.kind} left {path.relative_to(self._directory)}")
+
+    def _prepare_edit(self) -> bool:
+        """Returns whether the edit must not be refused for want of a clean stop."""
+        self._end_job()
+        return self._processes[-1].get_exit_status() == 0
+
+    def _read_submission_log(self) -> str:
+        """Returns the output of the last `_try_job`."""
+        return "".join(process.read_log() for process in self._processes[self._first_tried_process_index :])
 
     def _restart_job(self) -> None:
         self._end_job()
@@ -209,7 +218,7 @@ class LifecycleSequence:
         self._resume_job()
 
     def _pause_node(self) -> None:
-        self._processes[-1].pause_node(self._random.randrange(6))
+        self._processes[-1].signal_node(self._random.randrange(6), signal.SIGSTOP)
         self._send_events()
         time.sleep(self._random.uniform(0, 3))
         self._processes[-1].signal_all_nodes(signal.SIGCONT)
@@ -237,23 +246,34 @@ class LifecycleSequence:
         self._events += events
         self._driver.produce(self._store.job.topic, messages)
 
-    def _start_process(self, job: Job) -> None:
+    def _draw_node_options(self) -> None:
+        self._node_count = self._random.choice([1, 1, 2, 3])
+        if self._profile == "spill":
+            self._memory_arguments = ["--memory-limit", self._random.choice(MEMORY_LIMITS)]
+
+    def _write_job(self, job: Job, sql_path: Path) -> None:
         for query in job.queries:
             if query.destination.connector == "kafka" and query.destination.name not in self.topics:
                 self.topics |= {query.destination.name, f"_lockstep.{query.destination.name}"}
                 self._driver.create_topic(query.destination.name, 2, {"max.message.bytes": MAX_MESSAGE_BYTES})
-        sql_path = self._directory / f"run-{len(self._processes):02}.sql"
         skip_options = {key: ";".join(ids) for key, ids in self._skipped_ids.items()}
         sql_path.write_text(format_job(job, self._settings.brokers, skip_options))
+
+    def _start_process(self, job: Job) -> None:
+        sql_path = self._directory / f"run-{len(self._processes):02}.sql"
+        self._write_job(job, sql_path)
         self._started_job = job
-        arguments = self._store.arguments + self._memory_arguments
-        self._processes.append(JobProcess(self._settings.binary, sql_path, arguments, self._node_count))
+        self._start_nodes(["run", sql_path.name, *JOB_ARGUMENTS])
+
+    def _start_nodes(self, command: list[str]) -> None:
+        log_path = self._directory / f"run-{len(self._processes):02}.log"
+        arguments = command + self._store.arguments + self._memory_arguments
+        self._processes.append(JobProcess(self._settings.binary, log_path, arguments, self._node_count))
 
     def _try_job(self, job: Job) -> bool:
         """Returns whether `job` has saved a checkpoint in the current store."""
-        self._node_count = self._random.choice([1, 1, 2, 3])
-        if self._profile == "spill":
-            self._memory_arguments = ["--memory-limit", self._random.choice(MEMORY_LIMITS)]
+        self._first_tried_process_index = len(self._processes)
+        self._draw_node_options()
         if self._random.random() < 0.15:
             self._start_process(job)
             time.sleep(self._random.uniform(0, 0.2))
@@ -268,11 +288,14 @@ class LifecycleSequence:
             ):
                 raise self._describe_exit()
             return False
+        self._record_job(job)
+        return True
+
+    def _record_job(self, job: Job) -> None:
         self._store.job = job
         for query in job.queries:
             if query.is_active:
                 self._versions[query.destination][query.version] = query
-        return True
 
     def _resume_job(self) -> None:
         if not self._try_job(self._store.job):

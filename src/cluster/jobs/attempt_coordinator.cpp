@@ -106,12 +106,17 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
 }
 
 void AttemptCoordinator::RequestCheckpoint(Task on_saved) {
-  if (is_draining_) return scope_.Post(std::move(on_saved));
+  if (is_draining_ || is_held_) return scope_.Post(std::move(on_saved));
   next_waiters_.push_back(std::move(on_saved));
   BeginCheckpoint();
 }
 
+void AttemptCoordinator::SetHeld(bool is_held) {
+  if (std::exchange(is_held_, is_held) && !is_held) BeginCheckpoint();
+}
+
 void AttemptCoordinator::Drain() {
+  is_held_ = false;
   is_stopping_ = true;
   RequestCheckpoint([this] {
     if (has_due_results_ && !is_draining_) return Drain();
@@ -126,7 +131,7 @@ void AttemptCoordinator::ScheduleCheckpoint(Duration delay) {
 }
 
 void AttemptCoordinator::BeginCheckpoint() {
-  if (is_checkpointing_ || is_draining_) return;
+  if (is_checkpointing_ || is_draining_ || is_held_) return;
   is_checkpointing_ = true;
   checkpoint_start_time_ = context_.environment.GetMonotonicTime();
   schedule_.RecordStart(checkpoint_start_time_);

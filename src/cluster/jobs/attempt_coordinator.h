@@ -57,6 +57,9 @@ class AttemptCoordinator {
   // Calls `on_saved` after a checkpoint that begins after this call, or after the last one.
   void RequestCheckpoint(Task on_saved);
 
+  // While it is held, no checkpoint begins, and the saved one counts as the last. Only an `on_saved` may start a hold.
+  void SetHeld(bool is_held);
+
   // Pauses the input, takes checkpoints until one has all due results, and then calls `on_drained`.
   void Drain();
 
@@ -104,6 +107,7 @@ class AttemptCoordinator {
   bool awaits_restored_output_ = false;  // Its release begins the next checkpoint.
   bool has_due_results_ = false;         // At the last checkpoint.
   bool is_stopping_ = false;
+  bool is_held_ = false;
   bool is_draining_;  // No further checkpoint begins.
   std::map<int, proto::PartSaved> parts_;
   std::vector<Task> current_waiters_;

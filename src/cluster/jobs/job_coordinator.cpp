@@ -69,7 +69,7 @@ JobCoordinator::JobCoordinator(NodeContext& context, LogWriter& log, std::string
       attempt_scope_(context.executor),
       job_scope_(context.executor) {
   if (GetRecord().state() == proto::JobRecord::STOPPING) ScheduleStopTimeout();
-  if (job_.plan != nullptr) sink_claims_.AdoptClaims(GetRecord());
+  if (job_.plan != nullptr) sink_claims_.AdoptClaims(GetRecord().destinations());
 }
 
 proto::JobRecord& JobCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
@@ -98,6 +98,7 @@ void JobCoordinator::Suspend(bool is_planned) {
 
 void JobCoordinator::PrepareAttempt() {
   EndAttempt();
+  if (hold_ && (!hold_->drains || hold_->is_reached)) return ReachHold();
   if (job_.plan == nullptr) return CompilePlan();
   if (!needs_listing_) return job_.manifest != nullptr ? ClaimSinks() : LoadManifest();
   const std::string new_key = log_.IssueManifestKey(GetRecord().job_id());
@@ -193,7 +194,7 @@ void JobCoordinator::LaunchAttempt() {
   attempt_ = std::make_unique<AttemptCoordinator>(
       context_, log_, job_, start.placement(), callbacks_.send_command,
       AttemptCoordinator::Callbacks{on_commit, [this] { HandleDrained(); }, CreateFailureHandler(), on_new_partitions});
-  if (GetRecord().state() == proto::JobRecord::STOPPING) attempt_->Drain();
+  if (GetRecord().state() == proto::JobRecord::STOPPING || hold_) attempt_->Drain();
   ScheduleDiscovery();
 }
 
@@ -245,9 +246,42 @@ void JobCoordinator::ScheduleDiscovery() {
   });
 }
 
+void JobCoordinator::HoldAtCheckpoint(bool drains, Task on_held) {
+  if (GetRecord().state() != proto::JobRecord::RUNNING) return;
+  hold_ = Hold{drains, std::move(on_held)};
+  if (attempt_ == nullptr) {
+    if (view_) PrepareAttempt();
+    return;
+  }
+  if (drains) return attempt_->Drain();
+  attempt_->RequestCheckpoint(hold_scope_.Guard([this] {
+    attempt_->SetHeld(true);
+    ReachHold();
+  }));
+}
+
+void JobCoordinator::ReachHold() {
+  if (!std::exchange(hold_->is_reached, true)) hold_scope_.Post(hold_->on_held);
+}
+
+void JobCoordinator::ReleaseHold() {
+  const std::optional<Hold> hold = std::exchange(hold_, std::nullopt);
+  hold_scope_.Reset();
+  if (!hold || !view_) return;
+  if (attempt_ != nullptr && !hold->drains) return attempt_->SetHeld(false);
+  PrepareAttempt();
+}
+
+void JobCoordinator::EndHeldAttempt() {
+  LOCKSTEP_CHECK(IsHeld(), "job '{}' is not held", job_.name);
+  if (attempt_ != nullptr) GetRecord().set_has_unsaved_work(false);
+  EndAttempt();
+}
+
 void JobCoordinator::Stop() {
   if (GetRecord().state() != proto::JobRecord::RUNNING) return;
   if (IsJobDrained(GetRecord())) return EndJob(proto::JobRecord::STOPPED);
+  ReleaseHold();
   GetRecord().set_state(proto::JobRecord::STOPPING);
   log_.Persist([] {});
   if (attempt_ != nullptr) attempt_->Drain();
@@ -316,11 +350,14 @@ void JobCoordinator::HandleDrained() {
   GetRecord().set_is_drained(true);
   GetRecord().set_offset_commit_error(attempt_->DescribeUncommittedOffsets());
   GetRecord().set_has_unsaved_work(false);
+  if (hold_ && !job_.manifest->is_final()) return ReachHold();
   EndJob(job_.manifest->is_final() ? proto::JobRecord::FINISHED : proto::JobRecord::STOPPED);
 }
 
 void JobCoordinator::EndJob(proto::JobRecord::State state, const std::string& error) {
   is_ending_ = true;
+  hold_.reset();
+  hold_scope_.Reset();
   EndAttempt();
   job_.outage_monitors.clear();
   proto::JobRecord& record = GetRecord();

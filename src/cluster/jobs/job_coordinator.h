@@ -33,6 +33,8 @@ class JobCoordinator {
   // Runs DeleteUnreferencedManifests in the background. The job's record must be durable.
   void CollectManifests(uint64_t next_id);
 
+  void AdoptClaims(const SinkDestinations& destinations) { sink_claims_.AdoptClaims(destinations); }
+
   // Starts an attempt on `view`, which the nodes have been sent.
   void Start(const proto::View& view);
 
@@ -53,6 +55,15 @@ class JobCoordinator {
   };
   TransferProgress GetTransferProgress() const;
 
+  // Calls `on_held` once the job's record names a manifest that it keeps until ReleaseHold or Stop: that of a fresh
+  // checkpoint, or the last one if the job has no attempt. If it `drains`, all due results are visible by then. Does
+  // nothing unless the job is running.
+  void HoldAtCheckpoint(bool drains, Task on_held);
+  bool IsHeld() const { return hold_ && hold_->is_reached; }
+  void ReleaseHold();
+  // Ends the attempt of the held job, for the coordinator that replaces this one. The nodes keep their local copies.
+  void EndHeldAttempt();
+
   // Ends the job after a checkpoint, so that it can be resumed.
   void Stop();
 
@@ -65,6 +76,13 @@ class JobCoordinator {
   JobStatus GetStatus() const;
 
  private:
+  struct Hold {
+    bool drains = false;
+    Task on_held;
+    bool is_reached = false;
+  };
+
+  void ReachHold();
   void PrepareAttempt();
   void CompilePlan();
   void LoadManifest();
@@ -104,6 +122,8 @@ class JobCoordinator {
   int failure_count_ = 0;                 // Since the last checkpoint.
   Duration stop_deadline_{};
   std::string last_failure_;
+  std::optional<Hold> hold_;
+  TaskScope hold_scope_{context_.executor};
   TaskScope attempt_scope_;
   TaskScope job_scope_;
 };

@@ -12,8 +12,8 @@
 
 namespace lockstep {
 
-void SinkClaims::AdoptClaims(const proto::JobRecord& job) {
-  for (const proto::SinkDestination& destination : job.destinations()) AdoptClaim(destination);
+void SinkClaims::AdoptClaims(const SinkDestinations& destinations) {
+  for (const proto::SinkDestination& destination : destinations) AdoptClaim(destination);
 }
 
 void SinkClaims::AdoptClaim(const proto::SinkDestination& destination) {

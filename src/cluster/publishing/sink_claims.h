@@ -8,13 +8,15 @@
 
 namespace lockstep {
 
+using SinkDestinations = google::protobuf::RepeatedPtrField<proto::SinkDestination>;
+
 // Claims the sinks of one job on the leader. Use it on the executor.
 class SinkClaims {
  public:
   explicit SinkClaims(NodeContext& context) : context_(context), scope_(context.executor) {}
 
-  // Takes over the claims that an earlier leader made for the current attempt of `job`.
-  void AdoptClaims(const proto::JobRecord& job);
+  // Takes over claims that were made for the job's current attempt.
+  void AdoptClaims(const SinkDestinations& destinations);
 
   // Calls one of the callbacks in `scope`. A claim that has succeeded is not repeated, or a job with many unreliable
   // sinks would never start. With `job.trusts_store()`, an unreachable sink keeps its earlier claim.

@@ -6,7 +6,7 @@ import re
 
 import pytest
 from adoption_jobs import preview_edit, set_time_zone
-from cluster_client import start_cluster, submit_job, wait_for_checkpoints, wait_for_nodes
+from cluster_client import get_status, start_cluster, submit_job, wait_for_checkpoints, wait_for_nodes
 from kafka_jobs import FILE_SINK
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from minio_server import MinioServer
@@ -21,6 +21,7 @@ from recorded_upgrades import (
 )
 from refusable_jobs import run_for_status
 from s3_jobs import list_keys
+from server_process import wait_until
 from sink_file_jobs import upload_object
 from spilled_edit_jobs import EDITS, SPILL_REFUSAL, SharedJob
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
@@ -94,7 +95,7 @@ def test_a_dry_run_after_a_kill_reports_the_refusal_for_spilled_input(kafka, dri
     job.check_edited_job()
 
 
-def test_a_dry_run_on_a_cluster_reports_that_an_edit_needs_a_clean_stop(topic, tmp_path):
+def test_a_cluster_drains_a_running_job_for_an_edit_that_needs_it(topic, tmp_path):
     rolling_options = FILE_SINK | {"path": "output/rolled", "sink.rolling-policy.rollover-interval": "1 h"}
     sql = topic.declare_table() + declare_sink("totals") + declare_sink("rolled", options=rolling_options)
     (tmp_path / "edited.sql").write_text(sql + format_insert("totals"))
@@ -106,9 +107,11 @@ def test_a_dry_run_on_a_cluster_reports_that_an_edit_needs_a_clean_stop(topic, t
         submit_job(tmp_path, "job.sql")
         wait_for_checkpoints(tmp_path, "job", 2)
         report = run_lockstep(tmp_path, *arguments).stdout
-        assert "'rolled' is removed" in report and CLEAN_STOP_CONDITION in report
-        run_lockstep(tmp_path, "stop", "job")
-        assert CLEAN_STOP_CONDITION not in run_lockstep(tmp_path, *arguments).stdout
+        assert "'rolled' is removed" in report and CLEAN_STOP_CONDITION not in report
+        wait_until(lambda: get_status(tmp_path, "job")["output_rows"] == 2, "the first window")
+        assert read_totals(tmp_path, "rolled") == {}
+        assert "'rolled' is removed" in submit_job(tmp_path, "edited.sql", "--name", "job", "--allow-changes").stdout
+        assert read_totals(tmp_path, "rolled") == {0: 10}
 
 
 def test_the_time_zone_of_an_upgraded_query_changes_once_it_has_a_watermark(kafka, driver, tmp_path):

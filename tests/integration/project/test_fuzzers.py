@@ -166,6 +166,13 @@ def test_life_cycles_with_edited_declarations_lose_no_row(tmp_path):
         assert f"edit accepted: {kind}" in report
 
 
+@pytest.mark.usefixtures("require_micromamba")
+def test_life_cycles_with_edits_of_a_running_job_lose_no_row(tmp_path):
+    report = run_life_cycle_fuzzer(tmp_path, "--sequences=6", "--profiles=cluster")
+    for count_name in ("edit accepted: logic", "edit refused", "kill during an edit"):
+        assert count_name in report
+
+
 def test_life_cycle_reader_sees_exactly_the_rows_below_the_high_watermark(driver, monkeypatch):
     topic = "life-cycle-open-transaction"
     monkeypatch.syspath_prepend(PROJECT_ROOT)

@@ -1,0 +1,158 @@
+#include "cluster/jobs/live_edit.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/repeated_field.h"
+#include "checkpoint/sink_destinations.h"
+#include "cluster/jobs/partition_discovery.h"
+#include "connectors/sink_reader.h"
+#include "job_change/job_edit.h"
+
+namespace lockstep {
+namespace {
+
+// The HTTP API waits 60 s for the leader.
+constexpr std::chrono::seconds kEditTimeout{45};
+
+struct ValidatedEdit {
+  std::shared_ptr<const PhysicalPlan> submitted_plan;
+  std::shared_ptr<const PhysicalPlan> plan;
+  std::shared_ptr<const proto::Manifest> manifest;
+  // The sinks of `plan` whose destination the running job writes. It would refuse a claim for an earlier checkpoint.
+  proto::JobRecord written_sinks;
+  SinkDestinations kept_claims;
+};
+
+proto::Failure DescribeRefusal(const PlanError& error) { return DescribeFailure(std::make_exception_ptr(error)); }
+
+bool IsSinkUnchanged(const TableDefinition& table, const PhysicalPlan& running_plan) {
+  if (!running_plan.connectors.sinks.contains(table.table_index)) return false;
+  const TableDefinition& running = *running_plan.logical_plan.tables[table.table_index];
+  const auto get_entry = [](const auto& option) { return std::pair(option.first, option.second.value); };
+  return table.name == running.name && table.physical_columns == running.physical_columns &&
+         std::ranges::equal(table.options, running.options, {}, get_entry, get_entry);
+}
+
+// Blocks. Throws if the new options of a sink do not reach its destination.
+void ValidateWrittenSinks(const JobStatus& job, ValidatedEdit& edit) {
+  if (job.has_attempt) edit.kept_claims = job.record.destinations();
+  for (const proto::PlanIdentity::Table& table : edit.manifest->identity().tables()) {
+    const auto sink = edit.plan->connectors.sinks.find(table.table_index());
+    if (sink == edit.plan->connectors.sinks.end()) continue;
+    for (const proto::PlanIdentity::Table& running : job.manifest->identity().tables()) {
+      const std::optional<uint64_t> id = FindDestinationId(job.record, running.table_index());
+      if (!id || !IsSameLocation(edit.manifest->spec(), running.location_hash(), table.location_hash())) continue;
+      proto::SinkDestination& destination = *edit.written_sinks.add_destinations();
+      destination.set_table_index(table.table_index());
+      destination.set_id(*id);
+      if (job.has_attempt && !IsSinkUnchanged(*edit.plan->logical_plan.tables[table.table_index()], *job.plan)) {
+        sink->second->GetReader().ReadCompleteness(job.record.job_id());
+        EraseIf(edit.kept_claims, [&](const proto::SinkDestination& claim) { return claim.id() == *id; });
+      }
+      break;
+    }
+  }
+  EraseIf(edit.kept_claims, [&](const proto::SinkDestination& claim) {
+    return FindDestinationId(edit.written_sinks, claim.table_index()) != claim.id();
+  });
+}
+
+// Blocks.
+ValidatedEdit ValidateEdit(ObjectStore& store, const PlanProvider& plan_provider, JobStatus job,
+                           const proto::JobSpec& spec, Environment& environment) {
+  if (!spec.savepoint_location().empty() || spec.has_predecessor() || spec.role() != job.record.role()) {
+    throw PlanError(
+        "job '{}' is running; stop it first to change --trial, or to give --from-savepoint or --predecessor",
+        spec.name());
+  }
+  if (job.manifest == nullptr)
+    job.manifest = std::make_shared<const proto::Manifest>(ReadManifest(store, job.record.manifest_key()));
+  ValidatedEdit result{.submitted_plan = plan_provider(spec)};
+  JobEdit edit =
+      ComputeJobEdit(store, job.record, *job.manifest, spec, *result.submitted_plan, /*assumes_clean_stop=*/true);
+  result.plan = std::make_shared<const PhysicalPlan>(std::move(edit.plan));
+  UpdatePartitions(result.plan, edit.manifest, environment);
+  result.manifest = std::make_shared<const proto::Manifest>(std::move(edit.manifest));
+  ValidateWrittenSinks(job, result);
+  return result;
+}
+
+}  // namespace
+
+LiveEdit::LiveEdit(NodeContext& context, LogWriter& log, JobCoordinator& job, proto::JobSpec spec, Callbacks callbacks)
+    : context_(context),
+      log_(log),
+      job_(job),
+      spec_(std::move(spec)),
+      callbacks_(std::move(callbacks)),
+      deadline_(context.environment.GetMonotonicTime() + kEditTimeout),
+      scope_(context.executor) {
+  scope_.RunBlocking(
+      [store = context.store, plan_provider = context.plan_provider, status = job.GetStatus(), spec = spec_,
+       &environment = context.environment] { return ValidateEdit(*store, plan_provider, status, spec, environment); },
+      [this](const ValidatedEdit& edit) {
+        submitted_plan_ = edit.submitted_plan;
+        kept_claims_ = edit.kept_claims;
+        sink_claims_.AdoptClaims(edit.written_sinks.destinations());
+        sink_claims_.ClaimSinks(
+            edit.plan, GetRecord(), edit.manifest, scope_, [this] { HoldJob(); }, CreateFailureHandler());
+      },
+      CreateFailureHandler());
+}
+
+const proto::JobRecord& LiveEdit::GetRecord() const { return *FindJob(log_.entry(), spec_.name()); }
+
+FailureHandler LiveEdit::CreateFailureHandler() {
+  return [this](const proto::Failure& failure) { RefuseEdit(failure); };
+}
+
+void LiveEdit::HandleTick() {
+  if (GetRecord().state() != proto::JobRecord::RUNNING) {
+    return RefuseEdit(DescribeRefusal(PlanError("job '{}' has ended or is stopping", spec_.name())));
+  }
+  if (context_.environment.GetMonotonicTime() < deadline_) return;
+  RefuseEdit(undrained_refusal_.value_or(
+      DescribeRefusal(PlanError("{} within {} s",
+                                submitted_plan_ == nullptr ? "the sources and sinks of the edited job did not respond"
+                                                           : "the job saved no checkpoint",
+                                kEditTimeout.count()))));
+}
+
+void LiveEdit::HoldJob() {
+  job_.HoldAtCheckpoint(/*drains=*/undrained_refusal_.has_value(), scope_.Guard([this] { AdmitEdit(); }));
+}
+
+void LiveEdit::AdmitEdit() {
+  spdlog::debug("job '{}': admitting an edit", spec_.name());
+  scope_.RunBlocking(
+      [store = context_.store, record = GetRecord(), spec = spec_, plan = submitted_plan_,
+       key = log_.IssueManifestKey(GetRecord().job_id())] {
+        JobIdReservations reservations;
+        return AdmitJob(*store, record, spec, *plan, key, reservations);
+      },
+      [this, held_key = GetRecord().manifest_key()](const Admission& admission) {
+        if (!job_.IsHeld()) return;  // It has ended or is stopping, which HandleTick reports.
+        LOCKSTEP_CHECK(GetRecord().manifest_key() == held_key, "the held job has replaced manifest {} by {}", held_key,
+                       GetRecord().manifest_key());
+        std::exchange(callbacks_.on_admitted, nullptr)(admission, SinkDestinations(kept_claims_));
+      },
+      [this](const proto::Failure& failure) {
+        if (failure.kind() != proto::Failure::PLAN_ERROR || undrained_refusal_) return RefuseEdit(failure);
+        spdlog::info("job '{}': draining for an edit", spec_.name());
+        undrained_refusal_ = failure;
+        HoldJob();
+      });
+}
+
+void LiveEdit::RefuseEdit(proto::Failure failure) {
+  job_.ReleaseHold();
+  failure.set_kind(proto::Failure::PLAN_ERROR);
+  failure.mutable_message()->append(". The edit was not applied");
+  std::exchange(callbacks_.on_refused, nullptr)(failure);
+}
+
+}  // namespace lockstep

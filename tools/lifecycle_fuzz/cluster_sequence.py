@@ -1,0 +1,99 @@
+"""Runs one seeded sequence on a standing cluster, where edits apply to the running job."""
+
+import dataclasses
+import json
+import random
+import signal
+import subprocess
+import threading
+from pathlib import Path
+from typing import Any
+
+from kafka_driver import KafkaDriver
+
+from .checker import ViolationError
+from .edits import PROFILE_EDIT_KINDS
+from .job import Job
+from .sequence import JOB_ARGUMENTS, LifecycleSequence, Settings
+
+STEP_KINDS = ["edit", "restart", "pause"]
+REFUSED_STATUS = 2
+
+
+class ClusterSequence(LifecycleSequence):
+    def __init__(self, settings: Settings, driver: KafkaDriver, directory: Path, seed: int) -> None:
+        step_kinds = [kind for kind in settings.step_kinds if kind in STEP_KINDS] or STEP_KINDS
+        profile = random.Random(seed).choice(list(PROFILE_EDIT_KINDS))
+        super().__init__(dataclasses.replace(settings, step_kinds=step_kinds), driver, directory, seed, profile)
+        self._submission_logs: list[str] = []
+
+    def _prepare_edit(self) -> bool:
+        return True
+
+    def _read_submission_log(self) -> str:
+        return self._submission_logs[-1]
+
+    def _run_client(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [str(self._settings.binary), *arguments, *self._store.arguments]
+        return subprocess.run(command, cwd=self._directory, capture_output=True, text=True, check=False)
+
+    def _get_status(self) -> Any:
+        """Returns an empty object while the cluster has no leader."""
+        return json.loads(self._run_client("status", "job", "--json").stdout or "{}")
+
+    def _submit_job(self, sql_path: Path, *options: str) -> bool:
+        """Repeats the command while its outcome is unknown. Returns whether it is accepted."""
+        exit_statuses = []
+
+        def submit_once() -> bool:
+            result = self._run_client("submit", sql_path.name, "--name", "job", *JOB_ARGUMENTS, *options)
+            self._submission_logs[-1] += result.stdout + result.stderr
+            sql_path.with_suffix(".log").write_text(self._submission_logs[-1])
+            if "internal error" in result.stderr:
+                raise ViolationError("job cannot continue", result.stderr)
+            exit_statuses.append(result.returncode)
+            return result.returncode in (0, REFUSED_STATUS) and "is being edited" not in result.stderr
+
+        self._wait_until(submit_once, "the outcome of a submission")
+        return exit_statuses[-1] == 0
+
+    def _try_job(self, job: Job) -> bool:
+        if not self._processes or self._processes[-1].get_exit_status() is not None:
+            self._draw_node_options()
+            self._start_nodes(["cluster", "start"])
+        sql_path = self._directory / f"submit-{len(self._submission_logs):02}.sql"
+        self._submission_logs.append("")
+        self._write_job(job, sql_path)
+        self._submit_job(sql_path, "--dry-run")  # A kill can discard the report of the edit itself.
+        fault = (self._random.randrange(6), signal.SIGKILL)
+        timer = threading.Timer(self._random.uniform(0, 0.3), self._processes[-1].signal_node, fault)
+        if self._random.random() < 0.33 and job != self._store.job:
+            self._record_step("kill during an edit")
+            timer.start()
+        is_accepted = self._submit_job(sql_path)
+        if timer.is_alive():
+            timer.join()
+        if not is_accepted:
+            if not self._wait_for_checkpoint():
+                raise ViolationError("job cannot continue", f"after a refused edit: {self._get_status().get('error')}")
+            return False
+        if not self._wait_for_checkpoint():
+            raise ViolationError("job cannot continue", str(self._get_status().get("error")))
+        self._record_job(job)
+        return True
+
+    def _wait_for_checkpoint(self) -> bool:
+        """Returns False if the job ends first."""
+        statuses = []
+
+        def has_outcome() -> bool:
+            statuses.append(self._get_status())
+            counts = {status["checkpoint_count"] for status in statuses if "checkpoint_count" in status}
+            return len(counts) > 1 or statuses[-1].get("state", "running") != "running"
+
+        self._wait_until(has_outcome, "a checkpoint")
+        return bool(statuses[-1]["state"] == "running")
+
+    def _stop_job(self) -> None:
+        self._record_step("stop")
+        self._wait_until(lambda: self._run_client("stop", "job").returncode == 0, "the job to stop")
