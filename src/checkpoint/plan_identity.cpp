@@ -181,7 +181,7 @@ PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   std::ranges::transform(spec.queries(), std::back_inserter(options.query_starts), DecodeQueryStart);
   options.first_chained_start_id = spec.first_chained_start_id();
   for (const proto::StateName& name : spec.state_names()) {
-    options.state_names[name.key()] = {name.key(), name.state_id(), name.member_id()};
+    options.state_names[name.key()] = {name.key(), name.state_id(), name.member_id(), name.is_adopted()};
   }
   return options;
 }
@@ -191,6 +191,7 @@ void AddStateName(const StateName& name, proto::JobSpec& spec) {
   entry.set_key(name.key);
   entry.set_state_id(name.state_id);
   entry.set_member_id(name.member_id);
+  entry.set_is_adopted(name.is_adopted);
 }
 
 void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec) {

@@ -260,7 +260,10 @@ class StateAdopter {
     for (const int index : matched_indexes_) {
       for (const auto& [key, earlier_key] : keys_by_query.at(index)) {
         // It also replaces the saved name of `key`, which can be the earlier key of another edited query.
-        if (key != earlier_key) result_.names.emplace(key, saved_names.at(earlier_key)).first->second.key = key;
+        if (key == earlier_key) continue;
+        StateName& name = result_.names.emplace(key, saved_names.at(earlier_key)).first->second;
+        name.key = key;
+        name.is_adopted = true;
       }
     }
     std::ranges::copy_if(matched_indexes_, std::back_inserter(conflicting_indexes),

@@ -33,6 +33,7 @@ AggregateMemberPtr CreateMember(const BoundAggregate& aggregate, std::vector<Acc
                                 const StateName& state_name) {
   auto member = std::make_shared<AggregateMember>(
       AggregateMember{aggregate.definition, RecordLayout(std::move(specs)), filter_column, state_name.member_id});
+  member->has_adopted_state = state_name.is_adopted;
   if (aggregate.request->counts_last_key) member->count_layout = CreateCountLayout(aggregate.keys.back()->type);
   return member;
 }

@@ -19,9 +19,10 @@ std::string_view GetBaseStateId(std::string_view state_id);
 // Where checkpoints keep the state behind one output of an operator. The ids are part of the stored blocks and decide
 // their placement, so they stay as they were first assigned, even if a later plan would derive others.
 struct StateName {
-  std::string key;         // Identifies the state's meaning, layout and start, whichever operator holds it.
-  std::string state_id;    // Of that operator.
-  uint64_t member_id = 0;  // For an aggregate: AggregateMember::member_id.
+  std::string key;          // Identifies the state's meaning, layout and start, whichever operator holds it.
+  std::string state_id;     // Of that operator.
+  uint64_t member_id = 0;   // For an aggregate: AggregateMember::member_id.
+  bool is_adopted = false;  // An edit has given the state another key.
   // These two are not stored.
   std::string layout;              // How the operator encodes the state, apart from its node's parameters.
   std::string grouping_signature;  // For an aggregate: its input, keys and time.

@@ -18,6 +18,7 @@ struct AggregateMember {
   // and each combination of the other keys, an instance then emits one row, with its number of values as a further
   // column.
   std::shared_ptr<const RecordLayout> count_layout;
+  bool has_adopted_state = false;  // Its state can stem from another filter, so no other member may share it.
 };
 
 using AggregateMemberPtr = std::shared_ptr<const AggregateMember>;

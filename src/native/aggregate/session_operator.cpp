@@ -122,12 +122,14 @@ class SessionOperator final : public Operator {
 
 OperatorFactory CompileSessionOperator(const std::vector<AggregateMemberPtr>& members,
                                        const AggregateSettings& settings) {
-  std::map<int, std::vector<SessionOutput>> outputs_by_filter;
+  // By the filter column, and the index of a member that shares nothing or else -1.
+  std::map<std::pair<int, int>, std::vector<SessionOutput>> output_groups;
   for (int index = 0; index < std::ssize(members); ++index) {
-    outputs_by_filter[members[index]->filter_column].push_back({members[index], index});
+    const AggregateMemberPtr& member = members[index];
+    output_groups[{member->filter_column, member->has_adopted_state ? index : -1}].push_back({member, index});
   }
   auto plans = std::make_shared<SharedSessionPlans>();
-  for (auto& [filter_column, outputs] : outputs_by_filter) plans->emplace_back(std::move(outputs), settings);
+  for (auto& [key, outputs] : output_groups) plans->emplace_back(std::move(outputs), settings);
   return [plans] { return std::make_unique<SessionOperator>(plans); };
 }
 

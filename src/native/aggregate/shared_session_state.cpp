@@ -354,8 +354,7 @@ SharedSessionColumns ReadSharedSessionColumns(const StateBlock& block) {
   return columns_by_member;
 }
 
-// The members that the snapshot has shared one state there too, because their ids cover their filters. A member that it
-// lacks has no session, so the accumulators that only such members read may have any state.
+// A member that the snapshot lacks has no session, so the accumulators that only such members read may have any state.
 void SharedSessionState::Restore(std::span<const uint32_t> slots, const SharedSessionColumns& columns) {
   std::span<const ColumnPtr> bounds;
   std::vector<const uint8_t*> member_flags(plan_.outputs.size());
@@ -363,6 +362,8 @@ void SharedSessionState::Restore(std::span<const uint32_t> slots, const SharedSe
   for (size_t member_index = 0; member_index < plan_.outputs.size(); ++member_index) {
     const auto stored = columns.find(plan_.outputs[member_index].member->member_id);
     if (stored == columns.end()) continue;
+    LOCKSTEP_CHECK(bounds.empty() || bounds.front() == stored->second.front(),
+                   "member {:x} shares sessions with a member from which it was saved separately", stored->first);
     bounds = stored->second;
     member_flags[member_index] = stored->second.at(kSessionColumnCount - 1)->data<uint8_t>();
     for (size_t column = kSessionColumnCount; const int accumulator : plan_.accumulators[member_index]) {

@@ -147,3 +147,22 @@ def test_a_query_with_an_added_window_condition_is_repaired(topic, tmp_path):
     run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS)
     run_until_window(tmp_path, sql.replace("/ price", "/ NULLIF(price, 0)"), "totals", 30, "--allow-changes")
     assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 9, 30: 10}
+
+
+def test_sessions_stay_apart_when_a_query_gains_the_key_condition_of_another(topic, tmp_path):
+    """Bug 460. The pause of key a divides only the sessions with the shorter gap."""
+
+    def format_job(having):
+        sql = topic.declare_table() + CLOCK_QUERY + format_query("short", WINDOWS["session"], having="HAVING k <> 'c'")
+        return sql + format_query("long", WINDOWS["session"].replace("'6'", "'20'"), having=having)
+
+    topic.produce_seconds([2])
+    topic.produce_seconds([10], k="b")
+    topic.produce_seconds([12], k="b")
+    run_until_window(tmp_path, format_job(""), "short", 8)
+    topic.produce_seconds([21, 22])
+    run_until_window(tmp_path, format_job(""), "clock", 10)
+    topic.produce_seconds([99])
+    assert "replaced" not in run_until_window(tmp_path, format_job("HAVING k <> 'c'"), "clock", 20, "--allow-changes")
+    assert read_totals(tmp_path, "short") == {8: 1, 18: 2, 28: 2}
+    assert read_totals(tmp_path, "long") == {32: 2, 42: 3}
