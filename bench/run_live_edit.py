@@ -2,7 +2,8 @@
 """Edits the main job twice while it runs on a cluster, prints the pauses, and checks the output of its 40 sinks.
 
 The first edit adds a query. The second removes it with its sink, for which the job drains. A pause is the longest time
-between two commits that advance every sink's marker, less the checkpoint interval. Run it with PYTHONPATH=tools/servers.
+between two commits that advance every sink's marker, less the checkpoint interval.
+Run it with PYTHONPATH=tools/servers.
 """
 
 import argparse

@@ -239,6 +239,8 @@ struct Query {
   std::vector<Refusal> refusals;        // See plan/refusals.h. Neither execution nor any fingerprint depends on them.
   // Of the text that it is compiled from: its statement, views and tables, and the settings that shape a plan.
   std::string source_digest;
+  // While an edit is computed: the id of an outgoing version (job_change/version_switch.h). It is not stored.
+  std::optional<int> outgoing_id;
 
   bool NeedsOrderedPublication() const { return !ordered_key_columns.empty(); }
 };

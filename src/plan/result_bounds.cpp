@@ -14,6 +14,7 @@ const DataType kWindowBoundType{TypeKind::kTimestamp, 3};
 struct WindowColumns {
   ExpressionPtr start;
   ExpressionPtr end;
+  WindowSpec spec;
 };
 
 ExpressionPtr ReferenceColumn(const LogicalNode& node, size_t column) {
@@ -23,7 +24,7 @@ ExpressionPtr ReferenceColumn(const LogicalNode& node, size_t column) {
 std::optional<WindowColumns> FindWindowColumns(const LogicalNode& node) {
   const auto reference_window = [&](const AttachedWindow& window, size_t offset = 0) {
     return WindowColumns{ReferenceColumn(node, offset + window.start_column),
-                         ReferenceColumn(node, offset + window.end_column)};
+                         ReferenceColumn(node, offset + window.end_column), window.spec};
   };
   if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) return reference_window(top_n->window);
   if (const auto* unique = std::get_if<WindowDeduplicateNode>(&node.operation)) return reference_window(unique->window);
@@ -31,12 +32,16 @@ std::optional<WindowColumns> FindWindowColumns(const LogicalNode& node) {
     WindowColumns left = reference_window(join->left_window);
     if (join->condition.type != JoinType::kRight && join->condition.type != JoinType::kFull) return left;
     const WindowColumns right = reference_window(join->right_window, node.inputs.front()->schema.size());
-    return WindowColumns{MakeCall("COALESCE", {left.start, right.start}), MakeCall("COALESCE", {left.end, right.end})};
+    return WindowColumns{MakeCall("COALESCE", {left.start, right.start}), MakeCall("COALESCE", {left.end, right.end}),
+                         left.spec};
   }
-  if (std::holds_alternative<WindowAggregateNode>(node.operation) ||
-      std::holds_alternative<WindowAssignNode>(node.operation)) {
-    return reference_window({.start_column = 0, .end_column = 1}, node.schema.size() - 3);
-  }
+  const auto reference_appended_window = [&](const WindowSpec& spec) {
+    return reference_window({.spec = spec, .start_column = 0, .end_column = 1}, node.schema.size() - 3);
+  };
+  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation))
+    return reference_appended_window(aggregate->window.spec);
+  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation))
+    return reference_appended_window(assign->window);
   return {};
 }
 
@@ -160,6 +165,11 @@ void ApplyQueryStarts(std::span<const QueryStart> starts, LogicalPlan& plan) {
     const QueryStart& start = starts[index];
     LogicalNodePtr& root = plan.queries.at(index).root;
     if (start.lifts_key_conditions) root = FilterLastOperators(root, LiftKeyConditions);
+    if (start.until_window_start != kMaxWatermark) {
+      root = FilterLastOperators(root, [&](const LogicalNode& node) {
+        return CompareWithTime("<", FindWindowColumns(node).value().start, start.until_window_start);
+      });
+    }
     if (start.min_window_start == kMinWatermark) continue;
     root = FilterLastOperators(root, [&](const LogicalNode& node) -> ExpressionPtr {
       const std::optional<WindowColumns> window = FindWindowColumns(node);
@@ -181,6 +191,15 @@ bool EmitsRowsAtOnce(const LogicalNode& root) {
   }
   const auto* assign = std::get_if<WindowAssignNode>(&root.operation);
   return assign != nullptr ? assign->window.kind != WindowKind::kSession : !FindWindowColumns(root);
+}
+
+std::vector<WindowSpec> ListResultWindows(const LogicalNode& root) {
+  if (EmitsRowsAtOnce(root)) return {};
+  if (!IsCalcOrUnion(root)) return {FindWindowColumns(root).value().spec};
+  std::vector<WindowSpec> windows;
+  for (const LogicalNodePtr& input : root.inputs)
+    std::ranges::copy(ListResultWindows(*input), std::back_inserter(windows));
+  return windows;
 }
 
 std::optional<int64_t> FindMaxWatermarkDelay(const TableDefinition& table) {

@@ -36,14 +36,18 @@ struct QueryStart {
   std::vector<OmittedWindows> omitted_windows;  // Later ones, which have rows from before the start.
   bool lifts_key_conditions = false;  // Its state may have groups from before a key condition (plan/key_conditions.h).
   HoistedConditions hoisted_conditions;
+  int64_t until_window_start = kMaxWatermark;  // Another version emits the windows from this start on.
 };
 
 // Makes each query with a start in `starts`, which is by query index and may be empty, keep only the windows from its
-// `min_window_start` on that are not omitted, and the results without a window.
+// `min_window_start` to before its `until_window_start` that are not omitted, and the results without a window.
 void ApplyQueryStarts(std::span<const QueryStart> starts, LogicalPlan& plan);
 
 // Whether some result is emitted as its input arrives, without waiting for a watermark.
 bool EmitsRowsAtOnce(const LogicalNode& root);
+
+// Returns the window of each last operator, or nothing if the query EmitsRowsAtOnce.
+std::vector<WindowSpec> ListResultWindows(const LogicalNode& root);
 
 // Returns the most that a row's event time can exceed its WATERMARK value, or std::nullopt if that is unknown.
 std::optional<int64_t> FindMaxWatermarkDelay(const TableDefinition& table);

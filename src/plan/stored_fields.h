@@ -173,8 +173,8 @@ void VisitStoredFields(LogicalNode& node, const auto& visit) {
 }
 
 void VisitStoredFields(Query& query, const auto& visit) {
-  auto& [sink, root, location, unfiltered_root, ordered_key_columns, has_hoisted_conditions, refusals, source_digest] =
-      query;
+  auto& [sink, root, location, unfiltered_root, ordered_key_columns, has_hoisted_conditions, refusals, source_digest,
+         outgoing_id] = query;
   visit(sink, root, location, unfiltered_root, ordered_key_columns, has_hoisted_conditions, source_digest);
 }
 

@@ -29,6 +29,9 @@ struct ValidatedEdit {
 
 proto::Failure DescribeRefusal(const PlanError& error) { return DescribeFailure(std::make_exception_ptr(error)); }
 
+// Until a checkpoint has saved an edit, the next one is compared with the job before it.
+bool MayHaveUnsavedEdit(const JobStatus& job) { return job.manifest == nullptr || job.manifest->has_before_change(); }
+
 bool IsSinkUnchanged(const TableDefinition& table, const PhysicalPlan& running_plan) {
   if (!running_plan.connectors.sinks.contains(table.table_index)) return false;
   const TableDefinition& running = *running_plan.logical_plan.tables[table.table_index];
@@ -91,14 +94,20 @@ LiveEdit::LiveEdit(NodeContext& context, LogWriter& log, JobCoordinator& job, pr
       callbacks_(std::move(callbacks)),
       deadline_(context.environment.GetMonotonicTime() + kEditTimeout),
       scope_(context.executor) {
+  StartValidation();
+}
+
+void LiveEdit::StartValidation() {
+  const JobStatus status = job_.GetStatus();
+  is_validated_against_unsaved_edit_ = MayHaveUnsavedEdit(status);
   scope_.RunBlocking(
-      [store = context.store, plan_provider = context.plan_provider, status = job.GetStatus(), spec = spec_,
-       &environment = context.environment] { return ValidateEdit(*store, plan_provider, status, spec, environment); },
+      [store = context_.store, plan_provider = context_.plan_provider, status, spec = spec_,
+       &environment = context_.environment] { return ValidateEdit(*store, plan_provider, status, spec, environment); },
       [this](const ValidatedEdit& edit) {
         submitted_plan_ = edit.submitted_plan;
         kept_claims_ = edit.kept_claims;
-        sink_claims_.AdoptClaims(edit.written_sinks.destinations());
-        sink_claims_.ClaimSinks(
+        sink_claims_.emplace(context_).AdoptClaims(edit.written_sinks.destinations());
+        sink_claims_->ClaimSinks(
             edit.plan, GetRecord(), edit.manifest, scope_, [this] { HoldJob(); }, CreateFailureHandler());
       },
       CreateFailureHandler());
@@ -127,6 +136,10 @@ void LiveEdit::HoldJob() {
 }
 
 void LiveEdit::AdmitEdit() {
+  if (is_validated_against_unsaved_edit_ && !MayHaveUnsavedEdit(job_.GetStatus())) {
+    job_.ReleaseHold();
+    return StartValidation();
+  }
   spdlog::debug("job '{}': admitting an edit", spec_.name());
   scope_.RunBlocking(
       [store = context_.store, record = GetRecord(), spec = spec_, plan = submitted_plan_,

@@ -28,6 +28,7 @@ class LiveEdit {
   void HandleTick();
 
  private:
+  void StartValidation();
   void HoldJob();
   void AdmitEdit();
   void RefuseEdit(proto::Failure failure);
@@ -42,7 +43,8 @@ class LiveEdit {
   const Duration deadline_;
   std::shared_ptr<const PhysicalPlan> submitted_plan_;
   SinkDestinations kept_claims_;
-  SinkClaims sink_claims_{context_};
+  std::optional<SinkClaims> sink_claims_;
+  bool is_validated_against_unsaved_edit_ = false;
   std::optional<proto::Failure> undrained_refusal_;  // If set, the job drains.
   TaskScope scope_;
 };
