@@ -1,13 +1,18 @@
 import java.io.*;
+import java.net.*;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.*;
 import java.time.*;
 import java.util.*;
 import java.util.concurrent.*;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32;
-import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.common.*;
+import org.apache.kafka.common.message.ListOffsetsRequestData.*;
+import org.apache.kafka.common.protocol.*;
+import org.apache.kafka.common.requests.*;
 import org.apache.kafka.common.serialization.*;
 
 /**
@@ -21,18 +26,114 @@ public class Recorder {
   private static final String EVENT_TIME_FIELD = "\"event_time\":\"";
   private static final long STEP_MS = 100;
   private static final long MIN_GAP_MS = 200;
-  private static final long SAMPLE_INTERVAL_MS = 100;
-  private static final int SAMPLE_TIMEOUT_MS = 2000;
+  private static final int SAMPLE_INTERVAL_MS = 40;
+  private static final int CONNECT_TIMEOUT_MS = 200;
+  private static final int REQUEST_TIMEOUT_MS = 10_000;
+  private static final short LIST_OFFSETS_VERSION = 5;
+
+  private record Outage(long startTime, long endTime, long highWatermark) {}
 
   private static class InputPartition {
     final CRC32 checksum = new CRC32();
     // By offset, the last time at which the leader reported it as the high watermark.
     final Map<Long, Long> invisibleTimes = new ConcurrentHashMap<>();
-    // The times of the requests for the high watermark that no leader answered.
-    final Queue<Long> failedSampleTimes = new ConcurrentLinkedQueue<>();
+    final Queue<Outage> outages = new ConcurrentLinkedQueue<>();
     long recordCount = 0;
     long lastAppendTime = 0;
     long lastStep = 0;
+    private int leaderId = -1; // The last broker that has reported a high watermark.
+    private long highWatermark = 0;
+    private long unansweredRequestTime = Long.MAX_VALUE; // Of the first request to that broker since then.
+
+    synchronized void recordRequest(int brokerId, long time) {
+      if (brokerId == leaderId) unansweredRequestTime = Math.min(unansweredRequestTime, time);
+    }
+
+    /** At `pendingTime`, the broker had not sent this report yet. */
+    synchronized void recordHighWatermark(int brokerId, long offset, long requestTime, long pendingTime) {
+      if (offset < highWatermark) return; // The broker has been replaced as the leader.
+      invisibleTimes.merge(offset, requestTime, Math::max);
+      if (pendingTime - unansweredRequestTime >= MIN_GAP_MS) {
+        outages.add(new Outage(unansweredRequestTime, pendingTime, highWatermark));
+      }
+      leaderId = brokerId;
+      highWatermark = offset;
+      unansweredRequestTime = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Requests the high watermarks of all partitions from one broker, with one request in flight. It needs no metadata
+   * and shares no client, so neither another broker nor an earlier request can delay a sample.
+   */
+  private class BrokerSampler implements Runnable {
+    private final Node broker;
+    private final ListOffsetsRequest request;
+    private long pendingTime = 0; // The next response had not arrived by then. A pause of this process cannot raise it.
+
+    BrokerSampler(Node broker, ListOffsetsRequest request) {
+      this.broker = broker;
+      this.request = request;
+    }
+
+    @Override
+    public void run() {
+      while (true) {
+        pendingTime = System.currentTimeMillis();
+        try (Socket socket = new Socket()) {
+          socket.connect(new InetSocketAddress(broker.host(), broker.port()), CONNECT_TIMEOUT_MS);
+          while (true) {
+            sampleHighWatermarks(socket);
+            waitForNextSample();
+          }
+        } catch (IOException error) {
+          waitForNextSample();
+        }
+      }
+    }
+
+    private void waitForNextSample() {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MS));
+      long time = System.currentTimeMillis();
+      for (InputPartition partition : inputPartitions.values()) partition.recordRequest(broker.id(), time);
+    }
+
+    private void sampleHighWatermarks(Socket socket) throws IOException {
+      RequestHeader header = new RequestHeader(ApiKeys.LIST_OFFSETS, request.version(), "recorder", 0);
+      ByteBuffer body = request.serializeWithHeader(header);
+      ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.remaining()).putInt(body.remaining()).put(body);
+      long requestTime = System.currentTimeMillis();
+      socket.getOutputStream().write(frame.array());
+      var response = (ListOffsetsResponse) AbstractResponse.parseResponse(readFrame(socket, requestTime), header);
+      for (var result : response.topics().get(0).partitions()) {
+        if (result.errorCode() != Errors.NONE.code()) continue;
+        InputPartition partition = inputPartitions.get(result.partitionIndex());
+        partition.recordHighWatermark(broker.id(), result.offset(), requestTime, pendingTime);
+      }
+      pendingTime = Math.max(pendingTime, requestTime);
+    }
+
+    private ByteBuffer readFrame(Socket socket, long requestTime) throws IOException {
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      // The wait for the first byte has short timeouts, each of which proves that no response had arrived at its start.
+      socket.setSoTimeout(SAMPLE_INTERVAL_MS / 2);
+      byte[] size = new byte[Integer.BYTES];
+      while (true) {
+        long time = System.currentTimeMillis();
+        try {
+          input.readFully(size, 0, 1);
+          break;
+        } catch (SocketTimeoutException error) {
+          pendingTime = time;
+          if (time > requestTime + REQUEST_TIMEOUT_MS) throw error;
+        }
+      }
+      socket.setSoTimeout(REQUEST_TIMEOUT_MS);
+      input.readFully(size, 1, size.length - 1);
+      byte[] frame = new byte[ByteBuffer.wrap(size).getInt()];
+      input.readFully(frame);
+      return ByteBuffer.wrap(frame);
+    }
   }
 
   private final String servers;
@@ -74,7 +175,7 @@ public class Recorder {
     Consumer<String, String> consumer = createConsumer("read_committed");
     consumer.assign(partitions);
     for (TopicPartition partition : partitions) consumer.seek(partition, 0);
-    if (isInput) startHighWatermarkSampling(partitions);
+    if (isInput) startHighWatermarkSampling(topicPrefix + names.get(0));
     Thread inputWaiter = new Thread(() -> new Scanner(System.in).hasNext());
     inputWaiter.start();
     System.out.println("ready");
@@ -86,33 +187,26 @@ public class Recorder {
     for (var entry : inputPartitions.entrySet()) {
       InputPartition partition = entry.getValue();
       writeLine("ends", entry.getKey(), partition.recordCount, partition.lastAppendTime, partition.checksum.getValue());
-      for (long time : partition.failedSampleTimes) writeLine("outages", entry.getKey(), time);
+      for (Outage outage : partition.outages) {
+        writeLine("outages", entry.getKey(), outage.startTime, outage.endTime, outage.highWatermark);
+      }
     }
     for (Writer file : files.values()) file.close();
   }
 
   /** While replication stalls, a record has its append time but lies above the high watermark. */
-  private void startHighWatermarkSampling(List<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      request.put(partition, OffsetSpec.latest());
-      inputPartitions.put(partition.partition(), new InputPartition());
+  private void startHighWatermarkSampling(String topicName) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicName);
+    Set<Node> brokers = new HashSet<>();
+    for (PartitionInfo info : offsetReader.partitionsFor(topicName)) {
+      ListOffsetsPartition partition = new ListOffsetsPartition().setPartitionIndex(info.partition());
+      topic.partitions().add(partition.setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+      inputPartitions.put(info.partition(), new InputPartition());
+      brokers.addAll(List.of(info.replicas()));
     }
-    Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers));
-    Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(() -> {
-      long requestTime = System.currentTimeMillis();
-      ListOffsetsResult result = admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(SAMPLE_TIMEOUT_MS));
-      for (TopicPartition partition : partitions) {
-        InputPartition input = inputPartitions.get(partition.partition());
-        result.partitionResult(partition).whenComplete((end, error) -> {
-          if (error == null) {
-            input.invisibleTimes.merge(end.offset(), requestTime, Math::max);
-          } else {
-            input.failedSampleTimes.add(requestTime);
-          }
-        });
-      }
-    }, 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    var builder = ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED);
+    ListOffsetsRequest request = builder.setTargetTimes(List.of(topic)).build(LIST_OFFSETS_VERSION);
+    for (Node broker : brokers) new Thread(new BrokerSampler(broker, request)).start();
   }
 
   private void poll(Consumer<String, String> consumer, boolean isInput) throws IOException {

@@ -42,6 +42,14 @@ class SinkRecord:
     expected_rows: Counter[str]
 
 
+class Outage(NamedTuple):
+    """A period of at least 200 ms in which no broker reported a partition's high watermark, although each was asked."""
+
+    start_time: int
+    end_time: int
+    high_watermark: int  # The last one before it.
+
+
 @dataclasses.dataclass
 class InputPartition:
     # (append time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
@@ -52,7 +60,7 @@ class InputPartition:
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
     # By offset, of the records in `gaps` and of those that an override names.
     append_times: dict[int, int] = dataclasses.field(default_factory=dict)
-    outage_times: list[int] = dataclasses.field(default_factory=list)  # Of the samples that no leader answered.
+    outages: list[Outage] = dataclasses.field(default_factory=list)
     record_count: int = 0
     last_append_time: int = 0
     checksum: int = 0
@@ -209,8 +217,8 @@ def load_partitions(directory: Path, overrides: list[Override]) -> list[InputPar
     for index, *totals in read_numbers("ends"):
         partition = partitions[index]
         partition.record_count, partition.last_append_time, partition.checksum = totals
-    for index, time in read_numbers("outages"):
-        partitions[index].outage_times.append(time)
+    for index, *fields in read_numbers("outages"):
+        partitions[index].outages.append(Outage(*fields))
     for index, partition in enumerate(partitions):
         offsets = [
             item.offset for item in overrides if item.partition == index and item.offset < partition.record_count

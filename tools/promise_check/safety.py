@@ -18,7 +18,7 @@ from .input_timeline import (
 from .record import InputPartition, Override, Row, RunRecord, SinkRecord, parse_due_time
 
 MAX_PRODUCER_LAG_MS = 5000
-MAX_RECONNECTION_DELAY_MS = 4000  # After the last failed sample: its timeout of 2 s, and the backoffs of two clients.
+MAX_PUNCTUAL_DELAY_MS = 800  # A record that becomes readable so long after its timestamp causes no override.
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
 MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
@@ -75,7 +75,7 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
         partition = run.partitions[override.partition]
         if override.kind == "idle":
             yield from check_idle_override(run, override)
-        elif override.kind == "raise_clock" and precedes_outage(partition, override):
+        elif override.kind == "raise_clock" and is_delayed_by_outage(partition, override):
             continue
         elif override.kind in ("raise_clock", "active"):
             if not (period := find_idle_period(partition, override.offset)):
@@ -94,15 +94,20 @@ def get_step_time(override: Override) -> int:
     return override.step["tick"] * TICK_INTERVAL_MS
 
 
-def precedes_outage(partition: InputPartition, override: Override) -> bool:
-    """Whether the partition lost its leader before a node had to fetch the record, and the step lies in that outage."""
-    append_time = partition.append_times.get(override.offset, -math.inf)
-    for offset, (start_time, end_time) in partition.gaps.items():
-        if offset <= override.offset or start_time > append_time + MAX_CONFIRMATION_AGE_MS:
-            continue
-        times = [time for time in partition.outage_times if start_time <= time <= end_time]
-        if times and min(times) <= append_time + MAX_CONFIRMATION_AGE_MS:
-            return get_step_time(override) <= min(end_time, max(times) + MAX_RECONNECTION_DELAY_MS) + TICK_INTERVAL_MS
+def is_delayed_by_outage(partition: InputPartition, override: Override) -> bool:
+    """Whether one outage kept the record unreadable for over MAX_PUNCTUAL_DELAY_MS, and until a tick before the step.
+
+    A record that was readable before the outage counts only if no node had to fetch it by then.
+    """
+    append_time = partition.append_times.get(override.offset, math.inf)
+    for outage in partition.outages:
+        start_time = outage.start_time if override.offset < outage.high_watermark else append_time
+        if (
+            start_time <= append_time + MAX_CONFIRMATION_AGE_MS
+            and outage.end_time - start_time > MAX_PUNCTUAL_DELAY_MS
+            and get_step_time(override) <= outage.end_time + TICK_INTERVAL_MS
+        ):
+            return True
     return False
 
 
