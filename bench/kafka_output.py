@@ -359,12 +359,16 @@ def print_commit_delays(output: Output, closing_times: ClosingTimes) -> None:
     }
     for origin, get_time_ms in origins.items():
         delays: dict[str, list[float]] = defaultdict(list)
+        aligned_delays = []
         for (sink, _), digest in output.digests.items():
             delays[sink].append((digest.visible_time_ms - get_time_ms(digest.max_window_end_ms)) / 1000)
+            if digest.max_window_end_ms % 10_000 == 0 and digest.max_window_end_ms != HOUR_BOUNDARY_MS:
+                aligned_delays.append(delays[sink][-1])
         hourly_delays = [delay for sink in SINK_NAMES if sink.endswith("_1h") for delay in delays.pop(sink, [])]
         percentiles = {sink: sorted(values)[math.ceil(len(values) * 0.99) - 1] for sink, values in delays.items()}
         worst_sink = max(percentiles, key=percentiles.__getitem__)
         print(
             f"commit delay from when {origin}: p99 {percentiles[worst_sink]:.2f} s ({worst_sink}), "
             f"maximum {max(map(max, delays.values())):.2f} s, hourly flush {max(hourly_delays, default=math.nan):.2f} s"
+            f", maximum at other multiples of 10 s {max(aligned_delays, default=math.nan):.2f} s"
         )

@@ -99,7 +99,9 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
     RequestCheckpoint([] {});
   } else if (report.has_fired_boundary()) {
     // A recovering attempt has its own pauses.
-    if (!IsRecovering() && schedule_.AdmitBoundary(context_.environment.GetMonotonicTime())) RequestCheckpoint([] {});
+    if (IsRecovering()) return;
+    schedule_.RecordBoundary();
+    RequestCheckpoint([] {});
   } else if (report.has_attempt_failure()) {
     ReportFailure(report.attempt_failure());
   }
@@ -134,7 +136,7 @@ void AttemptCoordinator::BeginCheckpoint() {
   if (is_checkpointing_ || is_draining_ || is_held_) return;
   is_checkpointing_ = true;
   checkpoint_start_time_ = context_.environment.GetMonotonicTime();
-  schedule_.RecordStart(checkpoint_start_time_);
+  schedule_.RecordStart();
   current_waiters_ = std::exchange(next_waiters_, {});
   proto::Command command;
   command.set_attempt_id(attempt_id_);
