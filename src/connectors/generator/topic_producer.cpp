@@ -1,12 +1,16 @@
 #include "connectors/generator/topic_producer.h"
 
+#include <algorithm>
+
 #include "connectors/kafka/client/topic_creation.h"
 #include "connectors/kafka/sink/produce.h"
 
 namespace lockstep {
 namespace {
 
+// These are compared with estimates, and are at most half of a broker's default limits.
 constexpr size_t kMaxBatchSize = 512 << 10;
+constexpr size_t kMaxRequestSize = 32 << 20;
 constexpr std::chrono::minutes kDeliveryTimeout(2);  // As in the Java client.
 
 ProducerIdentity InitializeIdempotentProducer(KafkaClient& client) {
@@ -54,22 +58,39 @@ void TopicProducer::Append(int partition_index, int64_t timestamp, std::string_v
   AppendNullableBytes({}, body_);
   AppendNullableBytes(value, body_);
   body_.push_back(/*header count*/ 0);
-  RecordBatchBuilder& builder = partitions_[partition_index].builder;
-  builder.AddRecord(timestamp, body_);
-  if (builder.size() >= kMaxBatchSize) Flush();
+  Partition& partition = partitions_[partition_index];
+  partition.builder.AddRecord(timestamp, body_);
+  estimated_request_size_ += static_cast<double>(body_.size()) * partition.compression_ratio;
+  const size_t size = partition.builder.size();
+  if (size >= options_.max_uncompressed_batch_size ||
+      static_cast<double>(size) * partition.compression_ratio >= kMaxBatchSize ||
+      estimated_request_size_ >= kMaxRequestSize) {
+    Flush();
+  }
 }
 
 void TopicProducer::Flush() {
   std::vector<OutgoingBatch> batches;
   for (int32_t index = 0; index < std::ssize(partitions_); ++index) {
-    auto& [builder, sent_record_count] = partitions_[index];
+    auto& [builder, sent_record_count, compression_ratio] = partitions_[index];
     if (builder.record_count() == 0) continue;
     const auto base_sequence = static_cast<int32_t>(sent_record_count & INT32_MAX);
     sent_record_count += builder.record_count();
+    const auto uncompressed_size = static_cast<double>(builder.size());
     batches.push_back({&topic_, index, builder.Finish(options_.codec, identity_, base_sequence)});
+    compression_ratio = std::min(static_cast<double>(batches.back().bytes.size()) / uncompressed_size, 1.0);
   }
-  RetryKafkaOperation([&](bool /*is_retry*/) { ProduceBatches(client_, /*transactional_id=*/"", batches); },
-                      kDeliveryTimeout);
+  estimated_request_size_ = 0;
+  if (batches.empty()) return;
+  WaitForAcknowledgements();
+  acknowledgements_ = std::async(std::launch::async, [this, batches = std::move(batches)]() mutable {
+    RetryKafkaOperation([&](bool /*is_retry*/) { ProduceBatches(client_, /*transactional_id=*/"", batches); },
+                        kDeliveryTimeout);
+  });
+}
+
+void TopicProducer::WaitForAcknowledgements() {
+  if (acknowledgements_.valid()) acknowledgements_.get();
 }
 
 }  // namespace lockstep

@@ -19,6 +19,8 @@ constexpr size_t kBufferSize = 256 << 10;
 constexpr size_t kMaxLineSize = VireoPartition::kMaxRecordSize + 64;
 // The arrival times in one batch, when the producer does not wait for the clock.
 constexpr int64_t kBacklogBatchDurationMs = 200;
+// A partition gets one batch in each round trip, so this bounds the rate at which a live producer catches up.
+constexpr size_t kMaxLiveBatchSize = 2 << 20;
 
 struct IndexedPartition {
   int index;
@@ -203,7 +205,8 @@ int64_t DiscardVireoBids(const VireoParameters& parameters, int thread_count) {
 }
 
 int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& topic, int thread_count) {
-  const ProducerOptions options(topic.name, topic.properties);
+  ProducerOptions options(topic.name, topic.properties);
+  if (topic.is_live) options.max_uncompressed_batch_size = kMaxLiveBatchSize;
   const int64_t step_ms = std::max(options.linger_ms, topic.is_live ? 0 : kBacklogBatchDurationMs);
   return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
     TopicProducer producer(options, parameters.partition_count);
@@ -211,17 +214,19 @@ int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& to
     for (int64_t time_ms = parameters.start_ms; time_ms < parameters.end_ms;) {
       time_ms = std::min(time_ms + step_ms, parameters.end_ms);
       if (topic.is_live) absl::SleepFor(absl::FromUnixMillis(time_ms + topic.clock_offset_ms) - absl::Now());
-      // A producer that has fallen behind sends larger batches, as Kafka's own does.
-      const int64_t lag_ms = topic.is_live ? absl::ToUnixMillis(absl::Now()) - topic.clock_offset_ms - time_ms : 0;
-      time_ms = std::min(time_ms + std::clamp<int64_t>(lag_ms, 0, kBacklogBatchDurationMs), parameters.end_ms);
       for (auto& [index, bids] : partitions) {
         while (bids.GetNextArrivalMs() < time_ms) {
           const int64_t send_time_ms = bids.GetNextArrivalMs() + topic.clock_offset_ms;
           producer.Append(index, send_time_ms, {bid, bids.WriteNextRecord(bid)});
         }
       }
-      producer.Flush();
+      // A producer that has fallen behind fills its batches, as Kafka's own does. It still advances all partitions by
+      // one step at a time, so that each request has a batch for each of them.
+      const bool is_behind =
+          topic.is_live && absl::ToUnixMillis(absl::Now()) - topic.clock_offset_ms >= time_ms + step_ms;
+      if (!is_behind || time_ms == parameters.end_ms) producer.Flush();
     }
+    producer.WaitForAcknowledgements();
   });
 }
 

@@ -1,6 +1,7 @@
 #include "connectors/kafka/sink/produce.h"
 
 #include <algorithm>
+#include <future>
 #include <set>
 #include <thread>
 
@@ -78,7 +79,22 @@ void CheckProduceFailure(const ProduceFailure& failure) {
   }
 }
 
-// Sends the batches that are not acknowledged yet.
+struct ProduceResult {
+  ProduceFailure failure;
+  Clock::time_point throttle_end;
+};
+
+ProduceResult SendRequest(BrokerConnection& connection, const std::string& transactional_id,
+                          std::chrono::milliseconds timeout, BatchesByTopic& topics) {
+  ProduceResult result;
+  connection.Call(kProduceApi, WriteProduceRequest(transactional_id, timeout, topics), [&](WireReader& response) {
+    ReadProduceResponse(response, connection.GetVersion(kProduceApi), topics, result.failure);
+    result.throttle_end = Clock::now() + std::min(std::chrono::milliseconds(response.ReadInt32()), timeout);
+  });
+  return result;
+}
+
+// Sends the batches that are not acknowledged yet, to all their leaders concurrently.
 ProduceFailure SendBatches(KafkaClient& client, const std::string& transactional_id,
                            std::vector<OutgoingBatch>& batches, Clock::time_point& throttle_end) {
   std::map<BrokerAddress, BatchesByTopic> requests;
@@ -87,16 +103,18 @@ ProduceFailure SendBatches(KafkaClient& client, const std::string& transactional
     ++batch.send_count;
     requests[batch.topic->GetLeader(batch.partition).address][batch.topic->name][batch.partition] = &batch;
   }
-  ProduceFailure failure;
+  std::vector<std::future<ProduceResult>> results;
   for (auto& [leader, topics] : requests) {
-    BrokerConnection& connection = client.GetConnection(leader);
-    connection.Call(kProduceApi, WriteProduceRequest(transactional_id, client.options().request_timeout, topics),
-                    [&](WireReader& response) {
-                      ReadProduceResponse(response, connection.GetVersion(kProduceApi), topics, failure);
-                      const std::chrono::milliseconds throttle_time(response.ReadInt32());
-                      throttle_end = std::max(throttle_end,
-                                              Clock::now() + std::min(throttle_time, client.options().request_timeout));
-                    });
+    // The calling thread sends the first request.
+    results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async, SendRequest,
+                                 std::ref(client.GetConnection(leader)), std::cref(transactional_id),
+                                 client.options().request_timeout, std::ref(topics)));
+  }
+  ProduceFailure failure;
+  for (std::future<ProduceResult>& future : results) {
+    ProduceResult result = future.get();
+    throttle_end = std::max(throttle_end, result.throttle_end);
+    if (result.failure.error != KafkaError::kNone) failure = std::move(result.failure);
   }
   return failure;
 }
