@@ -88,6 +88,8 @@ struct ReadResult {
   bool is_at_readable_end = false;
   // With kPending: so long ago, the server confirmed that an open transaction holds all unread records.
   std::optional<Duration> open_transaction_age;
+  // With kData: so long ago, the source last found the chunk's first record unreadable. 0 if it does not observe that.
+  Duration readable_age{};
 };
 
 // Reads one partition in order. One thread at a time may use it; readers of different partitions are independent.

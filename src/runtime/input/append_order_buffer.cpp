@@ -130,7 +130,8 @@ void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int6
   const ChunkArrival& arrival = chunk.arrival;
   const int64_t max_delay_ms = table_.watermark_options.max_append_delay_ms;
   const int64_t time = ShiftTimestamp(timestamp, clock_);
-  int64_t readable_time = time + arrival.read_delay / std::chrono::milliseconds(1);
+  int64_t readable_time = std::min(time + arrival.read_delay / std::chrono::milliseconds(1),
+                                   arrival.wall_time_ms - arrival.read_delay_age / std::chrono::milliseconds(1));
   // While other records keep the clock current, those of a slow producer need no override.
   const int64_t producer_time =
       ShiftTimestamp(producer_clock_.RecordChunk(chunk, timestamp, table_.watermark_options), clock_);

@@ -136,7 +136,8 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
         [this, result, has_records = chunk && !chunk->records.empty()] { FinishRead(*result, has_records); });
     CompletedRead read{.unread_record_count = result->unread_record_count,
                        .is_at_readable_end = result->status == ReadStatus::kPending && result->is_at_readable_end,
-                       .status = result->status};
+                       .status = result->status,
+                       .unreadable_time = start_time - result->readable_age};
     if (result->status == ReadStatus::kCaughtUp) read.caught_up_time = start_time - result->caught_up_age;
     // The records of an open transaction will take effect after it, so steps and advances need not wait for them.
     if (result->status == ReadStatus::kPending && result->open_transaction_age) {
@@ -172,9 +173,9 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
   while (auto entry = early_reads_.extract(next_append_sequence_)) {
     ++next_append_sequence_;
     --running_read_count_;
-    auto& [chunk, unread_record_count, caught_up_time, is_at_readable_end, status] = entry.mapped();
+    auto& [chunk, unread_record_count, caught_up_time, is_at_readable_end, status, unreadable_time] = entry.mapped();
     if (chunk) {
-      AppendChunk(std::move(chunk), unread_record_count);
+      AppendChunk(std::move(chunk), unread_record_count, unreadable_time);
     } else {
       read_delay_timer_.RecordEmptyRead(status, is_at_readable_end, unread_record_count, scheduler_.GetTime());
     }
@@ -194,7 +195,8 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
   NotifyChange();
 }
 
-void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count) {
+void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count,
+                                 Duration unreadable_time) {
   LOCKSTEP_CHECK(undecoded_chunk_count_ > 0, "partition '{}' has a chunk from a read without status kData", info_.name);
   --undecoded_chunk_count_;
   const Duration now = scheduler_.GetTime();
@@ -212,7 +214,10 @@ void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t un
                     chunk_end_offset <= *first_end_offset_};
   chunk->arrival.caught_up_time = caught_up_time_;
   const auto first_offset = chunk->offsets.empty() ? std::nullopt : std::optional(chunk->offsets.front());
-  chunk->arrival.read_delay = read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count, now);
+  const ReadDelay delay =
+      read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count, now - unreadable_time, now);
+  chunk->arrival.read_delay = delay.end_time - delay.start_time;
+  chunk->arrival.read_delay_age = now - delay.end_time;
   if (backlog_detector_) backlog_detector_->CheckChunk(*chunk, info_.name, table_);
   input_byte_count_ += chunk->input_byte_count;
   last_chunk_row_count_ = chunk->rows.row_count;

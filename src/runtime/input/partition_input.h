@@ -84,6 +84,7 @@ class PartitionInput {
     std::optional<Duration> caught_up_time;
     bool is_at_readable_end = false;
     ReadStatus status = ReadStatus::kPending;
+    Duration unreadable_time{};  // See ReadResult::readable_age.
   };
 
   // The log had reached `offset` at `time`.
@@ -105,7 +106,7 @@ class PartitionInput {
   void RefreshStatusIfDue(Duration now);
   void FinishRead(const ReadResult& result, bool has_records);  // `result` has no chunk.
   void FinishDecoding(uint64_t sequence, CompletedRead read);
-  void AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count);
+  void AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count, Duration unreadable_time);
   // `on_readable` runs with the mutex.
   std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
   void NotifyChange();

@@ -28,23 +28,24 @@ void ReadDelayTimer::RecordEmptyRead(ReadStatus status, bool is_at_readable_end,
   }
 }
 
-Duration ReadDelayTimer::RecordChunk(std::optional<int64_t> first_offset, int64_t next_offset,
-                                     int64_t unread_record_count, Duration now) {
+ReadDelay ReadDelayTimer::RecordChunk(std::optional<int64_t> first_offset, int64_t next_offset,
+                                      int64_t unread_record_count, Duration readable_age, Duration now) {
   FinishWait(now);
-  Duration start_time = now;
+  ReadDelay delay{now, now};
   if (first_offset) {
-    if (now <= std::exchange(retry_deadline_, Duration::min())) start_time = outage_start_time_;
+    if (now <= std::exchange(retry_deadline_, Duration::min()))
+      delay = {outage_start_time_, std::max(outage_start_time_, now - readable_age)};
     if (const std::optional<Duration> transaction_time = std::exchange(transaction_time_, std::nullopt)) {
       // Among overlapping transactions, a record waits for several of them.
       const auto end = std::ranges::upper_bound(end_offsets_, *first_offset, {}, &EndOffset::offset);
-      if (end != end_offsets_.end()) start_time = std::min(start_time, end->time);
-      if (!next_offset_) start_time = std::min(start_time, *transaction_time);
+      if (end != end_offsets_.end()) delay = {std::min(delay.start_time, end->time), now};
+      if (!next_offset_) delay = {std::min(delay.start_time, *transaction_time), now};
     }
   }
   next_offset_ = next_offset;
   end_offsets_.erase(end_offsets_.begin(), std::ranges::upper_bound(end_offsets_, next_offset, {}, &EndOffset::offset));
   RecordEndOffset(unread_record_count, now);
-  return now - start_time;
+  return delay;
 }
 
 void ReadDelayTimer::RecordWait(Duration now) {

@@ -7,15 +7,22 @@
 
 namespace lockstep {
 
+// A period in which a record may have existed without being readable.
+struct ReadDelay {
+  Duration start_time{};
+  Duration end_time{};
+};
+
 // Measures how long an open transaction or an outage has kept the next record of a live partition unreadable. A backlog
 // has no such delay, and nor has a node that was itself paused. Not thread-safe.
 class ReadDelayTimer {
  public:
   // Call these two in the order of the reads. Counts are ReadResult::unread_record_count. The second returns the delay
-  // of the record at `first_offset`, which is empty if the chunk has no record.
+  // of the record at `first_offset`, which is empty if the chunk has no record. An outage ends `readable_age` before
+  // `now`, so that the time which this node took to find the new leader and to read does not count.
   void RecordEmptyRead(ReadStatus status, bool is_at_readable_end, int64_t unread_record_count, Duration now);
-  Duration RecordChunk(std::optional<int64_t> first_offset, int64_t next_offset, int64_t unread_record_count,
-                       Duration now);
+  ReadDelay RecordChunk(std::optional<int64_t> first_offset, int64_t next_offset, int64_t unread_record_count,
+                        Duration readable_age, Duration now);
 
   // Call it regularly while the result of the last read still holds.
   void RecordWait(Duration now);

@@ -27,6 +27,7 @@ struct ChunkArrival {
   bool is_backlog = false;                 // The partition has not been caught up recently.
   bool precedes_first_read = false;        // Its records were in the log when this attempt first read the partition.
   Duration read_delay{};                   // This node saw that its first record may have been unreadable for so long.
+  Duration read_delay_age{};               // That delay ended so long before `time`.
   std::optional<Duration> caught_up_time;  // None of its records was readable then.
 };
 

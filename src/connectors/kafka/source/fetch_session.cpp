@@ -32,6 +32,7 @@ constexpr auto kLogEndCheckInterval = 200ms;
 constexpr auto kLeaderCheckInterval = 500ms;
 constexpr auto kLeaderLifetime = 3s;  // Twice this is below the 9 s after which a controller replaces such a leader.
 constexpr auto kMaxLookupAge = 15s;   // It expires the result of a lookup during which the process was paused.
+constexpr auto kMaxLookupBackoff = 200ms;  // The end of an outage is known to within this time.
 constexpr auto kEpochRegressionTimeout = 60s;
 constexpr auto kExpiryCheckInterval = 100ms;
 constexpr auto kWarningInterval = 10s;
@@ -59,6 +60,7 @@ struct Subscription {
   std::list<SubscriptionPtr>::iterator broker_entry;
   int32_t leader_epoch = -1;                             // The greatest that a lookup or a consumed batch has had.
   int32_t fetch_leader_epoch = -1;                       // Of the last fetch.
+  Clock::time_point leader_lookup_time;                  // Of the last lookup that named `leader_address`.
   Clock::time_point leader_expiry_time;                  // No fetch starts after it.
   std::optional<Clock::time_point> mismatch_start_time;  // Since then, no lookup has had the topic id and that epoch.
   size_t extra_quota_bytes = 0;                          // Of the PrefetchBudget.
@@ -96,6 +98,11 @@ void RequestLogEndOffsets(BrokerConnection& connection, std::span<PartitionFetch
     fetch.last_fetched_epoch = -1;
     fetch.max_bytes = 1;
   }
+}
+
+// A request that takes as long as an outage shows that the brokers served no consumer until its end.
+void RecordStall(Subscription& subscription, Clock::time_point start_time, Clock::time_point end_time) {
+  if (end_time - start_time >= kMinOutageDuration) subscription.state.RecordUnreadableTime(end_time);
 }
 
 class FetchSession final : public SourceSession {
@@ -217,7 +224,8 @@ class FetchSession final : public SourceSession {
               .caught_up_age = state.GetConfirmationAge(Clock::now()),
               .observation = state.TakeObservation(status == ReadStatus::kCaughtUp),
               .is_at_readable_end = !state.HasBacklog(),
-              .open_transaction_age = state.GetOpenTransactionAge(Clock::now())};
+              .open_transaction_age = state.GetOpenTransactionAge(Clock::now()),
+              .readable_age = state.GetReadableAge(Clock::now())};
     }
 
     void ReadChunk(size_t max_bytes, ReadResult& result) {
@@ -316,6 +324,8 @@ class FetchSession final : public SourceSession {
   void MoveSubscription(const SubscriptionPtr& subscription, Broker* broker) {
     if (subscription->broker != nullptr) subscription->broker->subscriptions.erase(subscription->broker_entry);
     subscription->broker = broker;
+    // The broker was the leader until the last lookup that named it.
+    subscription->state.RecordUnreadableTime(subscription->leader_lookup_time);
     subscription->state.ForgetConfirmation();
     subscription->state.SetLogEndOffset(std::nullopt);
     ++subscription->assignment_count;
@@ -330,7 +340,8 @@ class FetchSession final : public SourceSession {
     const int32_t partition = subscription->state.partition().partition;
     if (partition >= std::ssize(topic.leaders)) return;
     const PartitionLeader& leader = topic.leaders[partition];
-    if (leader.address.host.empty() || leader.epoch < subscription->leader_epoch) return;
+    if (leader.address.host.empty()) return subscription->state.RecordUnreadableTime(lookup_time_);
+    if (leader.epoch < subscription->leader_epoch) return;
     subscription->leader_epoch = leader.epoch;
     subscription->leader_address = leader.address;
     subscription->leader_expiry_time = metadata_expiry_time_;
@@ -340,6 +351,7 @@ class FetchSession final : public SourceSession {
       broker.thread = std::jthread([this, &broker, address = leader.address] { RunFetchLoop(broker, address); });
     }
     if (subscription->broker != &broker) MoveSubscription(subscription, &broker);
+    subscription->leader_lookup_time = lookup_time_;
   }
 
   // Runs `operation`. After a transient error the leader is looked up again, and any other goes to the reader.
@@ -476,6 +488,7 @@ class FetchSession final : public SourceSession {
 
   bool DistributeResponse(Broker& broker, const InFlightFetches& fetches, std::vector<FetchedPartition> response,
                           Clock::time_point start_time) {
+    const Clock::time_point end_time = Clock::now();
     bool has_progress = false;
     const bool has_batches_of_any =
         std::ranges::any_of(response, [](const auto& fetched) { return !fetched.batches.empty(); });
@@ -484,6 +497,7 @@ class FetchSession final : public SourceSession {
       const auto fetch = fetches.find({fetched.topic_id, fetched.partition});
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
+      RecordStall(*subscription, start_time, end_time);
       if (fetch->second.log_end_offset) subscription->state.SetLogEndOffset(fetch->second.log_end_offset);
       UpdateSubscription(subscription, [&] {
         if (fetch->second.is_status_only) return subscription->state.AcceptStatusResponse(fetched, start_time);
@@ -527,7 +541,7 @@ class FetchSession final : public SourceSession {
       }
       RefreshMetadata(client, lock);
       SignalReaders(subscriptions_, lock);
-      backoff = std::clamp(2 * backoff, 10ms, 500ms);
+      backoff = std::clamp(2 * backoff, 10ms, kMaxLookupBackoff);
       metadata_wakeup_.wait_for(lock, backoff, [&] { return is_stopped_; });
     }
   }
@@ -564,6 +578,8 @@ class FetchSession final : public SourceSession {
     for (const SubscriptionPtr& subscription : subscriptions_) {
       if (!names.contains(subscription->state.partition().topic)) continue;
       if (error && subscription->broker != nullptr && start_time < subscription->leader_expiry_time) continue;
+      if (error) subscription->state.RecordUnreadableTime(start_time);
+      if (subscription->broker == nullptr) RecordStall(*subscription, start_time, end_time);
       UpdateSubscription(subscription, [&] {
         const std::optional<Clock::time_point> mismatch_start_time =
             std::exchange(subscription->mismatch_start_time, std::nullopt);

@@ -85,6 +85,8 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   const bool is_at_open_transaction = position_.offset == readable_end_offset_ && position_.offset < high_watermark_;
   open_transaction_time_ = is_at_open_transaction ? std::optional(send_time) : std::nullopt;
   is_starved_ = fetched.batches.empty() && HasBacklog();
+  if (buffered_byte_count_ == 0) buffered_unreadable_time_ = next_unreadable_time_;
+  if (!HasBacklog()) RecordUnreadableTime(send_time);
   if (fetched.batches.empty()) return false;
   buffered_byte_count_ += fetched.batches.size();
   fetches_.push_back(std::move(fetched));

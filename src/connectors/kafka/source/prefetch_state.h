@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <exception>
 #include <memory>
@@ -70,6 +71,11 @@ class PrefetchState {
     confirmation_time_.reset();
     availability_.InterruptSilence();
   }
+  // No consumer could fetch the next record at `time`.
+  void RecordUnreadableTime(TimePoint time) { next_unreadable_time_ = std::max(next_unreadable_time_, time); }
+  // See ReadResult::readable_age.
+  Duration GetReadableAge(TimePoint now) const { return now - buffered_unreadable_time_; }
+
   void Fail(std::exception_ptr error) { error_ = error_ ? error_ : std::move(error); }
 
   // Why fetching has stopped. The reader resolves it once it has consumed every earlier batch.
@@ -155,6 +161,8 @@ class PrefetchState {
   int64_t readable_end_offset_ = KafkaPartition::kNoStopOffset;
   std::optional<TimePoint> confirmation_time_;
   std::optional<TimePoint> open_transaction_time_;
+  TimePoint next_unreadable_time_;      // Of the record at `position_`.
+  TimePoint buffered_unreadable_time_;  // Of the first record that was fetched into an empty buffer.
   AvailabilityHistory availability_;
   std::exception_ptr error_;
 };
