@@ -22,6 +22,17 @@ void ReportAmbiguousRecord(std::string_view partition_name, int64_t offset, Tabl
   spdlog::warn("{}", message);
 }
 
+// While steps wait for a quiet partition, a busy one fills the buffer and is never read to its end. Its records are
+// still known to have been punctual if the log had them within the append delay, and then a live job orders them alike.
+bool WasObservedOnArrival(const DecodedChunk& chunk, const WatermarkOptions& options) {
+  const ChunkArrival& arrival = chunk.arrival;
+  if (arrival.precedes_first_read || chunk.timestamps.empty()) return false;
+  const int64_t readable_time_ms =
+      arrival.wall_time_ms - (arrival.time - arrival.readable_time) / std::chrono::milliseconds(1);
+  return chunk.timestamps.front() <= readable_time_ms &&
+         chunk.timestamps.front() >= readable_time_ms - options.max_append_delay_ms;
+}
+
 }  // namespace
 
 void AmbiguousBacklogDetector::CheckChunk(const DecodedChunk& chunk, std::string_view partition_name,
@@ -35,7 +46,7 @@ void AmbiguousBacklogDetector::CheckChunk(const DecodedChunk& chunk, std::string
   for (const RecordSegment& segment : chunk.segments) watermark_ = std::max(watermark_, segment.max_watermark);
   // The summaries usually rule such a record out, so that no row is visited under the engine's mutex.
   if (!chunk.has_producer_timestamps || !chunk.arrival.is_backlog || watermark_ == kMinWatermark ||
-      !is_behind(chunk.min_watermark, watermark_)) {
+      !is_behind(chunk.min_watermark, watermark_) || WasObservedOnArrival(chunk, table.watermark_options)) {
     return;
   }
   const std::span<const int64_t> positions = chunk.GetPositions();
