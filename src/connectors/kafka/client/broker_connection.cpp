@@ -144,6 +144,10 @@ bool ConnectionContext::IsServerReliable(const Address& address, std::chrono::mi
   return true;
 }
 
+BrokerConnection::~BrokerConnection() {
+  if (session_) context_.pool().ReturnSession(address_, std::move(session_));
+}
+
 void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {
   CallNegotiated(api, [&](const KafkaApi& negotiated_api) { Exchange(negotiated_api, request, parse_response); });
 }
@@ -182,10 +186,12 @@ void BrokerConnection::CallNegotiated(KafkaApi api, const std::function<void(con
   if (is_monitored_) context_.RecordCallStart(address_);
   // Every failure to get a response closes the socket.
   const absl::Cleanup record_end = [this] {
-    if (is_monitored_) context_.RecordCallEnd(address_, socket_.has_value());
+    if (is_monitored_) context_.RecordCallEnd(address_, session_ != nullptr);
   };
-  if (!socket_ || Clock::now() >= session_expiry_ || socket_->IsClosedByPeer()) Connect();
-  const auto [min_version, max_version] = version_ranges_[api.key];
+  if (!session_ || !session_->IsUsable()) session_ = context_.pool().TakeSession(address_);
+  if (!session_) Connect();
+  session_->socket.set_cancellation_descriptor(cancellation_descriptor_);
+  const auto [min_version, max_version] = session_->version_ranges[api.key];
   if (api.version < min_version || api.min_version > max_version) {
     throw JobError(
         "Kafka broker {} does not support version {} of the {} request; Lockstep needs at least Kafka 2.8 or Redpanda "
@@ -195,21 +201,21 @@ void BrokerConnection::CallNegotiated(KafkaApi api, const std::function<void(con
   const bool is_short =
       api.key == kMetadataApi.key || api.key == kFindCoordinatorApi.key || api.key == kDescribeConfigsApi.key;
   const auto timeout = context_.options().request_timeout;
-  socket_->set_timeout(is_short ? std::min(timeout, kShortTimeout) : timeout);
+  session_->socket.set_timeout(is_short ? std::min(timeout, kShortTimeout) : timeout);
   api.version = GetVersion(api);
   exchange(api);
 }
 
 void BrokerConnection::Connect() {
   const KafkaClientOptions& options = context_.options();
-  session_expiry_ = Clock::time_point::max();
   try {
-    socket_.emplace(address_, std::min(options.request_timeout, kShortTimeout), cancellation_descriptor_);
-    if (options.uses_tls) socket_->StartTls(context_.GetTlsContext(), options.tls.verifies_host_name);
+    session_ = std::make_unique<BrokerSession>(address_, std::min(options.request_timeout, kShortTimeout),
+                                               cancellation_descriptor_);
+    if (options.uses_tls) session_->socket.StartTls(context_.GetTlsContext(), options.tls.verifies_host_name);
     ReadApiVersions();
     if (!options.sasl.mechanism.empty()) Authenticate();
   } catch (...) {
-    socket_.reset();
+    session_.reset();
     throw;
   }
 }
@@ -217,9 +223,9 @@ void BrokerConnection::Connect() {
 void BrokerConnection::ReadApiVersions() {
   Exchange(kApiVersionsApi, WireWriter(), [&](WireReader& response) {
     CheckKafkaError(KafkaError{response.ReadInt16()}, "listing the broker's request versions");
-    version_ranges_.clear();
+    session_->version_ranges.clear();
     for (int32_t count = response.ReadInt32(); count > 0; --count) {
-      auto& [min_version, max_version] = version_ranges_[response.ReadInt16()];
+      auto& [min_version, max_version] = session_->version_ranges[response.ReadInt16()];
       min_version = response.ReadInt16();
       max_version = response.ReadInt16();
     }
@@ -240,7 +246,7 @@ void BrokerConnection::Authenticate() {
       reply = response.ReadString();
       // The broker closes a connection that is used after its session's lifetime.
       const int64_t lifetime_ms = std::min<int64_t>(response.ReadInt64(), INT32_MAX);
-      if (lifetime_ms > 0) session_expiry_ = Clock::now() + std::chrono::milliseconds(lifetime_ms * 3 / 4);
+      if (lifetime_ms > 0) session_->expiry_time = Clock::now() + std::chrono::milliseconds(lifetime_ms * 3 / 4);
     });
     return reply;
   });
@@ -259,20 +265,25 @@ void BrokerConnection::Exchange(const KafkaApi& api, const WireWriter& request, 
 
   std::optional<WireReader> response;
   try {
-    socket_->Write(frame.bytes());
-    if (!is_small) socket_->Write(request.bytes());
-    const auto size = static_cast<uint32_t>(WireReader(*socket_, sizeof(int32_t)).ReadInt32());
-    socket_->ExpectBytes(size);
-    if (size > kMaxResponseSize || response.emplace(*socket_, size, api.is_flexible).ReadInt32() != correlation_id) {
+    session_->socket.Write(frame.bytes());
+    if (!is_small) session_->socket.Write(request.bytes());
+    const auto size = static_cast<uint32_t>(WireReader(session_->socket, sizeof(int32_t)).ReadInt32());
+    session_->socket.ExpectBytes(size);
+    if (size > kMaxResponseSize ||
+        response.emplace(session_->socket, size, api.is_flexible).ReadInt32() != correlation_id) {
       throw JobError("{} did not answer like a Kafka broker; check its port and 'properties.security.protocol'",
                      address_.ToString());
     }
+    session_->last_response_time = Clock::now();
     response->SkipTaggedFields();
     parse_response(*response);
     response->SkipBytes(response->GetRemainingSize());
   } catch (...) {
     // An error code in a response that has arrived in full leaves the connection usable.
-    if (!response || !response->IsFullyReceived()) socket_.reset();
+    if (!response || !response->IsFullyReceived()) {
+      session_.reset();
+      context_.pool().CloseSessions(address_);
+    }
     throw;
   }
 }

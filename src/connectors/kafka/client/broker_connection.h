@@ -9,8 +9,7 @@
 
 #include "common/server_monitor.h"
 #include "connectors/kafka/client/broker_outages.h"
-#include "connectors/kafka/client/broker_socket.h"
-#include "connectors/kafka/client/client_options.h"
+#include "connectors/kafka/client/connection_pool.h"
 #include "connectors/kafka/client/oauth_token.h"
 #include "connectors/kafka/protocol/api.h"
 #include "connectors/kafka/protocol/fetch.h"
@@ -27,6 +26,7 @@ class ConnectionContext final : public ServerMonitor {
 
   const KafkaClientOptions& options() const { return options_; }
   const BrokerOutages& outages() const { return outages_; }
+  ConnectionPool& pool() { return *pool_; }
 
   MetadataResolver& GetMetadataResolver();
   // Loads the certificates on first use.
@@ -52,6 +52,7 @@ class ConnectionContext final : public ServerMonitor {
   };
 
   const KafkaClientOptions options_;
+  const std::shared_ptr<ConnectionPool> pool_ = ConnectionPool::FindOrCreate(options_);
   mutable std::mutex mutex_;
   std::map<BrokerAddress, BrokerActivity> activities_;
   BrokerOutages outages_;
@@ -62,8 +63,8 @@ class ConnectionContext final : public ServerMonitor {
 
 using ResponseParser = std::function<void(WireReader& response)>;
 
-// Sends one request at a time to one broker. It connects and authenticates on demand, and again after a failure.
-// Not thread-safe.
+// Sends one request at a time to one broker. On demand, and again after a failure, it takes a session from the pool or
+// opens one. Not thread-safe.
 class BrokerConnection {
  public:
   // `context` must outlive the connection. Calls fail once `cancellation_descriptor`, if not -1, is readable.
@@ -74,6 +75,9 @@ class BrokerConnection {
         address_(std::move(address)),
         cancellation_descriptor_(cancellation_descriptor),
         is_monitored_(is_monitored) {}
+  BrokerConnection(const BrokerConnection&) = delete;
+  BrokerConnection& operator=(const BrokerConnection&) = delete;
+  ~BrokerConnection();  // Returns its session to the pool.
 
   // Blocks until `parse_response` has run; it need not read the whole response. Throws what it throws, TransientError
   // if the request may or may not have taken effect, and JobError for rejected credentials or too old a broker.
@@ -83,11 +87,13 @@ class BrokerConnection {
   std::vector<FetchedPartition> FetchPartitions(std::span<const PartitionFetch> partitions, bool reads_committed,
                                                 BufferPool& pool, size_t max_response_bytes = kMaxFetchResponseBytes);
 
-  // Call does this on demand. Throws as Call does.
+  // Opens a new session. Throws as Call does.
   void Connect();
 
   // Returns the version in which a call sends `api`. Requires a connection, as in a ResponseParser.
-  int16_t GetVersion(const KafkaApi& api) const { return std::min(api.version, version_ranges_.at(api.key).second); }
+  int16_t GetVersion(const KafkaApi& api) const {
+    return std::min(api.version, session_->version_ranges.at(api.key).second);
+  }
 
  private:
   // Runs `exchange` on a connection, with `api` in the newest version that the broker supports.
@@ -102,9 +108,7 @@ class BrokerConnection {
   const BrokerAddress address_;
   const int cancellation_descriptor_;
   const bool is_monitored_;
-  std::optional<BrokerSocket> socket_;
-  std::map<int16_t, std::pair<int16_t, int16_t>> version_ranges_;  // By API key.
-  std::chrono::steady_clock::time_point session_expiry_;
+  std::unique_ptr<BrokerSession> session_;
   uint32_t correlation_id_ = 0;
 };
 

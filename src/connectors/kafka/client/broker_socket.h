@@ -22,6 +22,7 @@ class BrokerSocket final : public ByteStream {
 
   void StartTls(SSL_CTX& context, bool verifies_host_name);
   void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
+  void set_cancellation_descriptor(int descriptor) { cancellation_descriptor_ = descriptor; }
 
   size_t ReadSome(char* destination, size_t capacity) override;
   void Write(std::string_view bytes);

@@ -18,12 +18,16 @@ struct KeyStoreOptions {
   bool is_pem = false;  // Otherwise PKCS #12.
   std::string password;
   std::string pem_text;
+
+  bool operator==(const KeyStoreOptions& other) const = default;
 };
 
 struct TlsOptions {
   KeyStoreOptions trust_store;  // If it is empty, the system's certificates are trusted.
   KeyStoreOptions key_store;    // For client authentication.
   bool verifies_host_name = true;
+
+  bool operator==(const TlsOptions& other) const = default;
 };
 
 struct SaslOptions {
@@ -35,6 +39,8 @@ struct SaslOptions {
   std::string token_url;
   std::string scope;
   std::map<std::string, std::string> extensions;
+
+  bool operator==(const SaslOptions& other) const = default;
 };
 
 // How to reach a Kafka cluster. It holds secrets: no part but the addresses may appear in a message.
@@ -45,6 +51,8 @@ struct KafkaClientOptions {
   bool uses_tls = false;
   TlsOptions tls;
   SaslOptions sasl;
+
+  bool operator==(const KafkaClientOptions& other) const = default;
 };
 
 // Reads the 'properties.' options that sources and sinks share, by the Java client's names, and accepts those that

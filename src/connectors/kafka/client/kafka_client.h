@@ -50,6 +50,7 @@ class KafkaClient {
  private:
   std::shared_ptr<ConnectionContext> context_;
   int cancellation_descriptor_;
+  std::shared_ptr<const void> pool_registration_ = context_->pool().RegisterClient();
   std::map<BrokerAddress, BrokerConnection> connections_;
 };
 

@@ -107,19 +107,13 @@ void MetadataResolver::StartCall(const std::shared_ptr<Lookup>& lookup, const Br
 }
 
 void MetadataResolver::RunCall(Lookup& lookup, const BrokerAddress& address) {
-  std::unique_lock lock(mutex_);
-  auto idle_entry = idle_connections_.extract(address);
-  lock.unlock();
-  std::unique_ptr<BrokerConnection> connection =
-      idle_entry ? std::move(idle_entry.mapped())
-                 : std::make_unique<BrokerConnection>(context_, address, cancellation_.get(), /*is_monitored=*/false);
+  std::unique_lock lock(mutex_, std::defer_lock);
   try {
     ClusterMetadata metadata;
-    connection->Call(kMetadataApi, lookup.request,
-                     [&](WireReader& response) { metadata = ReadMetadataResponse(response); });
+    BrokerConnection(context_, address, cancellation_.get(), /*is_monitored=*/false)
+        .Call(kMetadataApi, lookup.request, [&](WireReader& response) { metadata = ReadMetadataResponse(response); });
     context_.RecordUnmonitoredResponse(address);
     lock.lock();
-    if (!idle_connections_.contains(address)) idle_connections_.emplace(address, std::move(connection));
     unresponsive_brokers_.erase(address);
     lookup.responses[address] = std::move(metadata);
     lookup.credible_responses = SelectCredibleResponses(lookup.responses, cluster_id_);

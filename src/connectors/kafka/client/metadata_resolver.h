@@ -42,8 +42,7 @@ class MetadataResolver {
   std::vector<BrokerAddress> brokers_;            // Of the last lookup; the preferred ones come first.
   std::string cluster_id_;                        // Of the last lookup.
   std::set<BrokerAddress> unresponsive_brokers_;  // A lookup waits for these only if it needs them.
-  std::multimap<BrokerAddress, std::unique_ptr<BrokerConnection>> idle_connections_;
-  std::list<std::future<void>> calls_;  // Last, because its destructor waits for them.
+  std::list<std::future<void>> calls_;            // Last, because its destructor waits for them.
 };
 
 }  // namespace lockstep

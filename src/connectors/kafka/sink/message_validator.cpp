@@ -19,7 +19,7 @@ constexpr size_t kRowIdLength = 32;
 constexpr size_t kExcerptSize = 200;
 constexpr size_t kMaxListedRowCount = 100;
 constexpr int64_t kMaxBatchOverhead = 128;  // The headers of a batch and of one record.
-constexpr std::chrono::seconds kPrefetchTimeout{3};
+constexpr auto kPrefetchTimeout = ConnectionPool::kMaxTableLookupWait + std::chrono::seconds(3);
 
 std::set<std::string> ReadSkippedRowIds(OptionReader& options) {
   const std::string text = options.FindString("sink.skip.rows").value_or("");
@@ -76,7 +76,7 @@ void MessageValidator::PrefetchLimits() {
     if (limits_ || prefetch_deadline_) return;
     prefetch_deadline_ = std::chrono::steady_clock::now() + kPrefetchTimeout;
   }
-  GetLimits(false, kTopicPropagationTimeout);
+  connection_context_->pool().RunTableLookup([this] { GetLimits(false, kTopicPropagationTimeout); });
 }
 
 void MessageValidator::ValidateStaged(std::string_view staged_bytes) {
