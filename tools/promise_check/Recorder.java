@@ -212,6 +212,7 @@ public class Recorder {
   private void poll(Consumer<String, String> consumer, boolean isInput) throws IOException {
     ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(20));
     long receiveTime = System.currentTimeMillis();
+    List<ConsumerRecord<String, String>> markers = new ArrayList<>();
     for (ConsumerRecord<String, String> record : records) {
       if (isInput) {
         recordInput(record);
@@ -219,9 +220,10 @@ public class Recorder {
         String sink = record.topic().substring(topicPrefix.length());
         writeLine(sink + ".rows", receiveTime, record.partition(), record.offset(), record.value());
       } else if (record.key().startsWith("complete/")) {
-        recordCompleteness(record, receiveTime);
+        markers.add(record);
       }
     }
+    if (!markers.isEmpty()) recordCompleteness(markers, receiveTime);
   }
 
   /** The timestamp of a record is the time at which the broker appended it. */
@@ -249,12 +251,22 @@ public class Recorder {
     ++partition.recordCount;
   }
 
-  private void recordCompleteness(ConsumerRecord<String, String> record, long receiveTime) throws IOException {
-    String topic = record.topic().substring(MARKER_PREFIX.length());
-    Map<Integer, String> endOffsets = new TreeMap<>();
-    offsetReader.endOffsets(listPartitions(topic)).forEach((key, end) -> endOffsets.put(key.partition(), end.toString()));
-    String sink = topic.substring(topicPrefix.length());
-    writeLine(sink + ".markers", receiveTime, String.join(",", endOffsets.values()), record.value());
+  private static String getOutputTopic(ConsumerRecord<String, String> marker) {
+    return marker.topic().substring(MARKER_PREFIX.length());
+  }
+
+  /** One request serves all `markers`, because no row is received meanwhile. */
+  private void recordCompleteness(List<ConsumerRecord<String, String>> markers, long receiveTime) throws IOException {
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (var marker : markers) partitions.addAll(listPartitions(getOutputTopic(marker)));
+    Map<String, Map<Integer, String>> endOffsets = new HashMap<>();
+    offsetReader.endOffsets(partitions).forEach((key, end) ->
+        endOffsets.computeIfAbsent(key.topic(), topic -> new TreeMap<>()).put(key.partition(), end.toString()));
+    for (var marker : markers) {
+      String topic = getOutputTopic(marker);
+      String sink = topic.substring(topicPrefix.length());
+      writeLine(sink + ".markers", receiveTime, String.join(",", endOffsets.get(topic).values()), marker.value());
+    }
   }
 
   private void writeLine(String fileName, Object... fields) throws IOException {
