@@ -26,12 +26,13 @@ public class Recorder {
   private static final String EVENT_TIME_FIELD = "\"event_time\":\"";
   private static final long STEP_MS = 100;
   private static final long MIN_GAP_MS = 200;
+  private static final long MAX_FETCH_DELAY_MS = 500;
   private static final int SAMPLE_INTERVAL_MS = 40;
   private static final int CONNECT_TIMEOUT_MS = 200;
   private static final int REQUEST_TIMEOUT_MS = 10_000;
   private static final short LIST_OFFSETS_VERSION = 5;
 
-  private record Outage(long startTime, long endTime, long highWatermark) {}
+  private record Outage(long startTime, long endTime, long highWatermark, long fetchedEndOffset) {}
 
   private static class InputPartition {
     final CRC32 checksum = new CRC32();
@@ -43,6 +44,8 @@ public class Recorder {
     long lastStep = 0;
     private int leaderId = -1; // The last broker that has reported a high watermark.
     private long highWatermark = 0;
+    // The recent high watermarks, by the `pendingTime` of their first report.
+    private final TreeMap<Long, Long> highWatermarks = new TreeMap<>(Map.of(0L, 0L));
     private long unansweredRequestTime = Long.MAX_VALUE; // Of the first request to that broker since then.
 
     synchronized void recordRequest(int brokerId, long time) {
@@ -53,9 +56,12 @@ public class Recorder {
     synchronized void recordHighWatermark(int brokerId, long offset, long requestTime, long pendingTime) {
       if (offset < highWatermark) return; // The broker has been replaced as the leader.
       invisibleTimes.merge(offset, requestTime, Math::max);
+      var fetched = highWatermarks.lowerEntry(Math.min(unansweredRequestTime, requestTime) - MAX_FETCH_DELAY_MS);
+      if (fetched != null) highWatermarks.headMap(fetched.getKey()).clear();
       if (pendingTime - unansweredRequestTime >= MIN_GAP_MS) {
-        outages.add(new Outage(unansweredRequestTime, pendingTime, highWatermark));
+        outages.add(new Outage(unansweredRequestTime, pendingTime, highWatermark, highWatermarks.firstEntry().getValue()));
       }
+      if (offset > highWatermark) highWatermarks.put(Math.max(pendingTime, highWatermarks.lastKey()), offset);
       leaderId = brokerId;
       highWatermark = offset;
       unansweredRequestTime = Long.MAX_VALUE;
@@ -188,7 +194,8 @@ public class Recorder {
       InputPartition partition = entry.getValue();
       writeLine("ends", entry.getKey(), partition.recordCount, partition.lastAppendTime, partition.checksum.getValue());
       for (Outage outage : partition.outages) {
-        writeLine("outages", entry.getKey(), outage.startTime, outage.endTime, outage.highWatermark);
+        writeLine("outages", entry.getKey(), outage.startTime, outage.endTime, outage.highWatermark,
+            outage.fetchedEndOffset);
       }
     }
     for (Writer file : files.values()) file.close();

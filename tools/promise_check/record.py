@@ -48,6 +48,7 @@ class Outage(NamedTuple):
     start_time: int
     end_time: int
     high_watermark: int  # The last one before it.
+    fetched_end_offset: int  # The high watermark 500 ms before it. A node had time to fetch the records below.
 
 
 @dataclasses.dataclass

@@ -103,7 +103,7 @@ def is_delayed_by_outage(partition: InputPartition, override: Override) -> bool:
     for outage in partition.outages:
         start_time = outage.start_time if override.offset < outage.high_watermark else append_time
         if (
-            start_time <= append_time + MAX_CONFIRMATION_AGE_MS
+            override.offset >= outage.fetched_end_offset
             and outage.end_time - start_time > MAX_PUNCTUAL_DELAY_MS
             and get_step_time(override) <= outage.end_time + TICK_INTERVAL_MS
         ):

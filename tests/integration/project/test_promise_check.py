@@ -206,17 +206,17 @@ def test_idleness_before_the_first_record_counts_from_the_submission(append_time
 @pytest.mark.parametrize(
     ("append_time", "outages", "tick", "is_allowed"),
     [
-        pytest.param(11_900, [(12_100, 28_000, 13)], 141, True, id="record_just_before_the_outage"),
+        pytest.param(11_900, [(12_100, 28_000, 13, 11)], 141, True, id="record_just_before_the_outage"),
         pytest.param(11_900, [], 135, False, id="pause_without_an_outage"),
-        pytest.param(11_499, [(12_100, 28_000, 13)], 135, False, id="earlier_record"),
-        pytest.param(11_499, [(12_100, 28_000, 11)], 135, True, id="earlier_unreplicated_record"),
-        pytest.param(11_900, [(12_401, 28_000, 13)], 135, False, id="later_outage"),
-        pytest.param(11_900, [(12_100, 20_000, 13)], 102, False, id="step_after_the_outage"),
-        pytest.param(11_900, [(12_100, 28_000, 13)], 142, False, id="step_after_the_pause"),
-        pytest.param(11_900, [(11_950, 12_200, 13), (12_300, 28_000, 13)], 141, True, id="after_a_short_outage"),
-        pytest.param(11_900, [(11_950, 12_400, 13), (12_400, 13_200, 13)], 65, False, id="slow_responses"),
-        pytest.param(11_900, [(9_000, 12_700, 11)], 64, False, id="punctual_record_at_the_end_of_an_outage"),
-        pytest.param(11_900, [(9_000, 12_701, 11)], 64, True, id="record_in_an_outage"),
+        pytest.param(11_499, [(12_100, 28_000, 13, 12)], 135, False, id="earlier_record"),
+        pytest.param(11_499, [(12_100, 28_000, 11, 11)], 135, True, id="earlier_unreplicated_record"),
+        pytest.param(11_900, [(12_401, 28_000, 13, 12)], 135, False, id="later_outage"),
+        pytest.param(11_900, [(12_100, 20_000, 13, 11)], 102, False, id="step_after_the_outage"),
+        pytest.param(11_900, [(12_100, 28_000, 13, 11)], 142, False, id="step_after_the_pause"),
+        pytest.param(11_900, [(11_950, 12_200, 13, 11), (12_300, 28_000, 13, 11)], 141, True, id="second_outage"),
+        pytest.param(11_900, [(11_950, 12_400, 13, 11), (12_400, 13_200, 13, 11)], 65, False, id="slow_responses"),
+        pytest.param(11_900, [(9_000, 12_700, 11, 9)], 64, False, id="punctual_record_at_the_end_of_an_outage"),
+        pytest.param(11_900, [(9_000, 12_701, 11, 9)], 64, True, id="record_in_an_outage"),
     ],
 )
 def test_clock_may_be_raised_for_a_record_that_an_outage_left_unread(append_time, outages, tick, is_allowed):
