@@ -3,12 +3,17 @@
 #include <set>
 
 #include "common/bytes.h"
+#include "connectors/tombstone_attribute.h"
 
 namespace lockstep {
+namespace {
+
+constexpr size_t kSortBytes = size_t{64} << 20;
+
+}  // namespace
 
 std::vector<bool> FindReplacedRows(RecordSpool& expected_rows, RecordSpool& committed_rows,
                                    const std::function<std::string(std::string_view row)>& extract_key) {
-  constexpr size_t kSortBytes = size_t{64} << 20;
   constexpr uint64_t kCommittedIndex = UINT64_MAX;
   // The rows of a key are sorted by descending index, so its committed rows come first.
   RecordSorter sorter(kSortBytes);
@@ -43,6 +48,30 @@ std::vector<bool> FindReplacedRows(RecordSpool& expected_rows, RecordSpool& comm
     }
   });
   return is_replaced;
+}
+
+void ScanLastRows(const Sink& sink, const std::function<void(const AttributedRowConsumer&)>& scan_rows,
+                  const AttributedRowConsumer& consume) {
+  RecordSorter sorter(kSortBytes);
+  uint64_t row_count = 0;
+  scan_rows([&](std::string_view payload, std::string_view attributes) {
+    std::string record;
+    ByteWriter writer(record);
+    writer.WriteString(sink.GetProperties().extract_primary_key(payload, attributes));
+    writer.Write(__builtin_bswap64(~row_count++));
+    writer.WriteString(payload);
+    sorter.Add(record.append(attributes));
+  });
+  std::optional<std::string> last_key;
+  std::move(sorter).Finish([&](std::string_view record) {
+    ByteReader reader(record);
+    const std::string_view key = reader.ReadString();
+    if (key == last_key) return;
+    last_key = key;
+    reader.Read<uint64_t>();
+    const std::string_view payload = reader.ReadString();
+    if (!reader.remaining().starts_with(kTombstoneAttribute)) consume(payload, reader.remaining());
+  });
 }
 
 }  // namespace lockstep

@@ -20,11 +20,14 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/query_records.h"
+#include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/scan_scope.h"
 #include "connectors/sink_reader.h"
 #include "job_change/query_change.h"
+#include "plan/connector_traits.h"
+#include "plan/updating_results.h"
 #include "reference/driver/reference_engine.h"
 
 namespace lockstep {
@@ -41,7 +44,8 @@ struct ExpectedRows {
 struct SinkRows {
   SinkVerification result;
   RecordSpool committed_rows;
-  RecordSpool unpublished_rows;  // Some may be among the committed ones too.
+  bool has_only_last_rows = false;  // Of each key, although the destination may have the earlier ones too.
+  RecordSpool unpublished_rows;     // Some may be among the committed ones too.
   std::vector<int> query_indexes;
   std::map<int, std::string> nested_directories;  // By table index. See SinkReader::FindSharedDirectory.
 
@@ -227,6 +231,14 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
       }
       table_indexes.erase("");
       const ReconciliationLog log(store, job.record.job_id(), table_index);
+      const auto is_updating = [&](int query_index) { return HasUpdatingResult(*queries[query_index].root); };
+      if (std::ranges::any_of(sink.query_indexes, is_updating)) {
+        const Sink& connector = *plan.connectors.sinks.at(table_index);
+        sink.has_only_last_rows = true;
+        return ScanLastRows(connector,
+                            std::bind_front(&SinkReader::ReadCommittedWithAttributes, &connector.GetReader()),
+                            CreateSpoolWriter(sink.committed_rows, scope));
+      }
       ReadCommittedRows(
           plan.connectors, table_index, table_indexes,
           OmitReconciledRows(log, *plan.connectors.sinks.at(table_index), CreateSpoolWriter(sink.committed_rows, scope),
@@ -302,19 +314,6 @@ void KeepScopeOverrides(uint32_t scope, std::vector<WatermarkOverride>& override
   for (WatermarkOverride& entry : overrides) entry.scope = 0;
 }
 
-void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
-                 const std::vector<QueryRange>& queries, bool is_unordered, uint32_t scope, ReferenceOptions& options) {
-  ReplayRange range = is_unordered ? ReplayRange() : FindReplayRange(store, job, plan, queries);
-  proto::Manifest stop = job.manifest;
-  if (range.stop) *stop.mutable_progress() = range.stop->progress();
-  KeepScopeOverrides(scope, options.overrides);
-  KeepScopePositions(scope, stop);
-  if (range.start) KeepScopePositions(scope, *range.start);
-  SetInputs(stop, is_unordered, options);
-  const auto is_ambiguous = [&](const auto& input) { return HasSeveralScanModes(*range.start, input.first); };
-  if (range.start && std::ranges::none_of(options.inputs, is_ambiguous)) SetStarts(*range.start, options);
-}
-
 // Queries that differ in these read the input separately, so that none makes another read or process more of it.
 struct ReplayPass {
   bool is_unordered = false;
@@ -322,9 +321,24 @@ struct ReplayPass {
   bool is_sampled = false;
   uint32_t scan_scope = 0;
   std::map<int, std::string> record_skips;  // See FindEffectiveSkips.
+  bool stops_at_cut = false;                // Later input would replace rows.
 
   auto operator<=>(const ReplayPass& other) const = default;
 };
+
+void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
+                 const std::vector<QueryRange>& queries, const ReplayPass& pass, ReferenceOptions& options) {
+  ReplayRange range = pass.is_unordered ? ReplayRange() : FindReplayRange(store, job, plan, queries);
+  proto::Manifest stop = job.manifest;
+  if (range.stop) *stop.mutable_progress() = range.stop->progress();
+  KeepScopeOverrides(pass.scan_scope, options.overrides);
+  KeepScopePositions(pass.scan_scope, stop);
+  if (range.start) KeepScopePositions(pass.scan_scope, *range.start);
+  if (pass.stops_at_cut) EraseIf(*stop.mutable_progress(), std::not_fn(&proto::PartitionProgress::is_ordered));
+  SetInputs(stop, pass.is_unordered, options);
+  const auto is_ambiguous = [&](const auto& input) { return HasSeveralScanModes(*range.start, input.first); };
+  if (range.start && std::ranges::none_of(options.inputs, is_ambiguous)) SetStarts(*range.start, options);
+}
 
 // Each pass maps its queries' indexes to their keys in `sinks`.
 std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& plan, const proto::Manifest& manifest,
@@ -340,6 +354,7 @@ std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& 
                       scope.scan_filters.contains(query_index),
                       FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
       pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope);
+      pass.stops_at_cut = HasUpdatingResult(*plan.logical_plan.queries[query_index].root);
       passes[pass][query_index] = table_index;
     }
   }
@@ -395,14 +410,20 @@ void ReleaseReplacedRows(const PhysicalPlan& plan, SinkRows& sink, std::map<int,
     const Query& query = plan.logical_plan.queries[query_index];
     const auto& extract_key = plan.connectors.sinks.at(query.sink->table_index)->GetProperties().extract_primary_key;
     if (!extract_key || !query.NeedsOrderedPublication()) continue;
+    if (GetConnectorTraits(*query.sink).is_changelog && !sink.has_only_last_rows) continue;
     ExpectedRows& rows = expected.at(query_index);
-    const std::vector<bool> is_replaced = FindReplacedRows(rows.rows, sink.committed_rows, [&](std::string_view row) {
-      return extract_key(row.substr(0, row.rfind('\n')), row.substr(row.rfind('\n') + 1));
-    });
-    for (std::vector<bool>* flags : {&rows.is_required, &rows.is_saved}) {
-      for (size_t index = 0; index < flags->size(); ++index)
-        (*flags)[index] = (*flags)[index] && !is_replaced.at(index);
-    }
+    const auto release_rows = [&](RecordSpool& later_rows, std::initializer_list<std::vector<bool>*> flag_lists) {
+      const std::vector<bool> is_replaced = FindReplacedRows(rows.rows, later_rows, [&](std::string_view row) {
+        return extract_key(row.substr(0, row.rfind('\n')), row.substr(row.rfind('\n') + 1));
+      });
+      for (std::vector<bool>* flags : flag_lists) {
+        for (size_t index = 0; index < flags->size(); ++index)
+          (*flags)[index] = (*flags)[index] && !is_replaced.at(index);
+      }
+    };
+    release_rows(sink.committed_rows, {&rows.is_required, &rows.is_saved});
+    if (HasUpdatingResult(*query.root) && rows.is_saved != rows.is_required)
+      release_rows(sink.unpublished_rows, {&rows.is_saved});
   }
 }
 
@@ -453,7 +474,7 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
 
 // Returns why the comparison of `sink` allows no verdict, or an empty string.
 std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, const SinkRows& sink, int table_index,
-                                const VerificationOptions& options) {
+                                const VerificationOptions& options, bool is_published) {
   if (!sink.result.HasDifferingRows()) {
     if (options.trusts_overrides || sink.result.CountOverrideDependentRows() == 0) return "";
     return fmt::format(
@@ -482,6 +503,11 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, 
           "table '{}' has the same destination but other columns, and a stored row does not show which table wrote it. "
           "Give both the same columns in the same order",
           other.name);
+    }
+    if (const Query& query = plan.logical_plan.queries[query_index];
+        HasUpdatingResult(*query.root) && !UpdatesWithEachRecord(query) && !is_published) {
+      return "the table is updated from the results of another operator, of which a checkpoint can have only a part. "
+             "Stop the job, and verify it again";
     }
     if (const TablePtr table = FindTableWithUnrecordedSkips(plan, job.manifest, query_index)) {
       return fmt::format(
@@ -529,15 +555,19 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       reference.query_indexes.push_back(query_index);
       min_window_starts[query_index] = scope.min_window_start;
       ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
+      const Query& query = plan.logical_plan.queries[query_index];
+      const auto is_ambiguous = [&](const auto& table) { return HasSeveralScanModes(job.manifest, table.first); };
+      const bool has_all_rows =  // Up to the checkpoint's positions, whatever the watermark.
+          pass.is_unordered ||
+          (UpdatesWithEachRecord(query) && std::ranges::none_of(ListScannedTables(*query.root), is_ambiguous));
       reference.complete_watermarks[query_index] =
-          pass.is_unordered && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
-      reference.saved_watermarks[query_index] = pass.is_unordered && is_same_checkpoint
-                                                    ? kMaxWatermark
-                                                    : GetSavedWatermark(earlier_job.manifest, query_index);
+          has_all_rows && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
+      reference.saved_watermarks[query_index] =
+          has_all_rows && is_same_checkpoint ? kMaxWatermark : GetSavedWatermark(earlier_job.manifest, query_index);
       if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
     if (job.manifest.checkpoint_id() == 0) continue;
-    SelectInput(store, job, plan.logical_plan, ranges, pass.is_unordered, pass.scan_scope, reference);
+    SelectInput(store, job, plan.logical_plan, ranges, pass, reference);
     const JobConnectors connectors = CreateConnectorsWithSkips(plan, pass.record_skips);
     RunReferenceQueries(plan, connectors, job.manifest, reference, expected);
     for (const auto& [query_index, reason] : FindMissingInput(
@@ -553,7 +583,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     if (sink.result.IsCompared()) {
       ReleaseReplacedRows(plan, sink, expected);
       CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
-      sink.result.undecided_reason = FindUndecidedReason(plan, job, sink, table_index, options);
+      sink.result.undecided_reason = FindUndecidedReason(plan, job, sink, table_index, options, is_published);
     }
     verification.sinks.push_back(std::move(sink.result));
   }

@@ -158,6 +158,7 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
   if (arguments.store.empty()) EnforceRefusals(job);
   ReferenceOptions options{.query_indexes = arguments.queries.SelectFrom(job.plan),
                            .ends_at_stop = arguments.ends_at_stop,
+                           .merges_updates = true,
                            .thread_count = arguments.queries.thread_count};
   if (!arguments.override_path.empty()) {
     options.overrides = ReadOverrideFile(job.plan, arguments.override_path, job.connectors);

@@ -6,6 +6,7 @@
 #include <deque>
 #include <numeric>
 
+#include "audit/replaced_rows.h"
 #include "audit/replay_input.h"
 #include "cli/flink_output.h"
 #include "cli/job_file.h"
@@ -14,6 +15,7 @@
 #include "cli/text_table.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/sink_reader.h"
+#include "plan/updating_results.h"
 #include "reference/driver/override_text.h"
 #include "shadow/attribution.h"
 #include "types/timestamp_text.h"
@@ -155,16 +157,22 @@ class ShadowDiff {
   std::array<AttributedRowScanner, 2> CreateScanners(const TableDefinition& table, const FlinkOutput& flink) const {
     const Sink* sink = job_.connectors.sinks.at(table.table_index).get();
     const Sink* flink_sink = flink.FindConnector(table);
-    if (flink_sink != nullptr && flink_sink->GetProperties().stores_attributes &&
-        sink->GetProperties().stores_attributes) {
-      return {std::bind_front(&SinkReader::ReadCommittedWithAttributes, &sink->GetReader()),
-              std::bind_front(&SinkReader::ReadCommittedWithAttributes, &flink_sink->GetReader())};
-    }
-    const auto scan_payloads = [](const RowScanner& scan, const AttributedRowConsumer& consume) {
-      scan([&](std::string_view payload) { consume(payload, ""); });
+    const bool has_attributes = flink_sink != nullptr && flink_sink->GetProperties().stores_attributes &&
+                                sink->GetProperties().stores_attributes;
+    const bool is_updated = IsUpdatedSink(job_.plan, table.table_index);
+    const auto scan_sink = [=](const Sink* connector, const AttributedRowConsumer& consume) {
+      const auto scan_rows = std::bind_front(&SinkReader::ReadCommittedWithAttributes, &connector->GetReader());
+      const AttributedRowConsumer consume_row = [&](std::string_view payload, std::string_view attributes) {
+        consume(payload, has_attributes ? attributes : "");
+      };
+      if (!is_updated || !connector->GetProperties().extract_primary_key) return scan_rows(consume_row);
+      ScanLastRows(*connector, scan_rows, consume_row);
     };
-    return {std::bind_front(scan_payloads, CreateSinkScanner(job_.connectors, table)),
-            std::bind_front(scan_payloads, flink.CreateScanner(table))};
+    if (flink_sink != nullptr) return {std::bind_front(scan_sink, sink), std::bind_front(scan_sink, flink_sink)};
+    return {std::bind_front(scan_sink, sink),
+            [scan = flink.CreateScanner(table)](const AttributedRowConsumer& consume) {
+              scan([&](std::string_view payload) { consume(payload, ""); });
+            }};
   }
 
   void CompareSink(const TablePtr& table, const std::array<AttributedRowScanner, 2>& scanners) {
@@ -175,6 +183,11 @@ class ShadowDiff {
       scope.lockstep_watermark = job_.connectors.sinks.at(table->table_index)->GetReader().ReadCompleteness(job_id_);
     SinkReport& report = reports_.emplace_back(SinkReport{.layout = DescribeSink(job_.plan, table)});
     const auto add_difference = [&](RowGroup group) {
+      if (IsUpdatedSink(job_.plan, table->table_index)) {
+        Difference difference{.sink = &report.layout, .group = std::move(group)};
+        difference.attribution.evidence = "the tables differ; they can be equal only after the same input";
+        return RecordDifference(std::move(difference), report);
+      }
       pending_row_count_ += group.rows[kLockstepSide].size() + group.rows[kFlinkSide].size();
       pending_differences_.push_back({.sink = &report.layout, .group = std::move(group)});
       if (pending_row_count_ >= kMaxPendingRowCount) AttributePendingDifferences();
@@ -199,6 +212,14 @@ class ShadowDiff {
     return replay;
   }
 
+  void RecordDifference(Difference difference, SinkReport& report) const {
+    ++report.group_counts[static_cast<size_t>(difference.attribution.cause)];
+    const auto position =
+        IsExplained(difference) ? report.examples.end() : std::ranges::find_if(report.examples, IsExplained);
+    report.examples.insert(position, std::move(difference));
+    if (report.examples.size() > max_example_count_) report.examples.pop_back();
+  }
+
   void AttributePendingDifferences() {
     if (!options_.skips_input)
       AttributeDifferences(job_.plan, job_.connectors, BuildReplayOptions(), pending_differences_);
@@ -210,11 +231,7 @@ class ShadowDiff {
         report.SkipGroup(difference.group);
         continue;
       }
-      ++report.group_counts[static_cast<size_t>(difference.attribution.cause)];
-      const auto position =
-          IsExplained(difference) ? report.examples.end() : std::ranges::find_if(report.examples, IsExplained);
-      report.examples.insert(position, std::move(difference));
-      if (report.examples.size() > max_example_count_) report.examples.pop_back();
+      RecordDifference(std::move(difference), report);
     }
     pending_differences_.clear();
     pending_row_count_ = 0;

@@ -17,6 +17,7 @@
 #include "job_change/sink_change.h"
 #include "job_change/state_adoption.h"
 #include "job_change/time_zone_change.h"
+#include "job_change/updated_tables.h"
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/query_nodes.h"
@@ -396,6 +397,7 @@ class QueryChanges {
     }
     CheckPositionsAreKept(index);
     if (IsNewSink(query.sink_index())) {
+      CheckUpdatedTableIsComplete(plan_.logical_plan.queries[index], manifest_, "a change of its destination");
       if (FindMarkerBound(query.sink_index()) > GetSavedWatermark(manifest_, saved_indexes_[index]))
         RefuseRowsBehindMarker(index);
       RecordGapsOfMovedQuery(index);
@@ -404,10 +406,13 @@ class QueryChanges {
     const Identity::Query& saved_query = saved_.queries(saved_indexes_[index]);
     if (query.fingerprint() != saved_query.fingerprint() &&
         ComputeFingerprintWithSinkName(plan_.logical_plan.queries[index], saved_query.sink_name()) !=
-            saved_query.fingerprint())
+            saved_query.fingerprint()) {
+      if (!has_failed_)
+        CheckUpdatedTableIsComplete(plan_.logical_plan.queries[index], manifest_, "a change of its expressions");
       changes.emplace_back(query.state_fingerprint() == saved_.queries(saved_indexes_[index]).state_fingerprint()
                                ? "its output expressions"
                                : "its expressions");
+    }
     for (const Identity::Table& table : current_.tables()) {
       if (table.table_index() != query.sink_index() &&
           std::ranges::count(query.source_indexes(), table.table_index()) == 0)
@@ -586,6 +591,8 @@ class QueryChanges {
   QueryChange StartQuery(int index, std::vector<const Identity::Query*>& removed_queries) {
     const Query& query = plan_.logical_plan.queries[index];
     const int sink_index = query.sink->table_index;
+    CheckUpdatedTableIsComplete(query, manifest_, "a start in a running job",
+                                /*has_predecessor=*/!ListPredecessors(index).empty());
     CheckPredecessorsAreBounded(index);
     CheckWindowsAreBounded(index);
     const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);

@@ -122,6 +122,7 @@ class ReorderingOperator final : public Operator {
     return inner_operator_->FindMarkerBound(GetInnerWatermark(watermark));
   }
 
+  void Flush(OperatorOutput& output) override { inner_operator_->Flush(output); }
   void SpillLargeValues(size_t min_bytes) override { inner_operator_->SpillLargeValues(min_bytes); }
 
   // The unpaged runs arrived after all others, so merging them keeps the order of equal sort keys.

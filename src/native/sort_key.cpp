@@ -68,6 +68,19 @@ void AppendKeyColumn(const Column& column, size_t row, std::string& key) {
 
 }  // namespace
 
+void AppendSortValue(const Column& column, size_t row, bool is_descending, bool has_nulls_first,
+                     std::string& sort_key) {
+  AppendElement(column.IsNull(row) != has_nulls_first, sort_key);
+  const size_t begin = sort_key.size();
+  if (column.storage() == Storage::kDouble) {
+    AppendElement(column.data<double>()[row] + 0.0, sort_key);  // -0.0 ties with 0.0.
+  } else {
+    VisitStorage(column.storage(), [&]<typename T>() { AppendElement(column.data<T>()[row], sort_key); });
+  }
+  if (!is_descending) return;
+  for (char& byte : std::span(sort_key).subspan(begin)) byte = static_cast<char>(~byte);
+}
+
 ColumnPtr EncodeSortKeys(const FiringColumns& firings) {
   auto sort_keys = std::make_shared<Column>(DataType{TypeKind::kBytes}, firings.fire_times.size());
   std::string key;

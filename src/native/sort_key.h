@@ -22,6 +22,9 @@ ColumnPtr EncodeSortKeys(const FiringColumns& firings);
 
 ColumnPtr MakeSortKeyColumn(std::span<const std::string> sort_keys);
 
+// Appends bytes that compare as a SortColumn orders the value, which is not nested.
+void AppendSortValue(const Column& column, size_t row, bool is_descending, bool has_nulls_first, std::string& sort_key);
+
 // Appends 8 bytes that compare like `value`, and decodes the first 8 of `bytes`.
 void AppendSortKeyInteger(int64_t value, std::string& sort_key);
 int64_t DecodeSortKeyInteger(std::string_view bytes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "native/aggregate/aggregate_call.h"
 #include "native/join/join_predicate.h"
 #include "physical/aggregate_planner.h"
 
@@ -107,6 +108,9 @@ std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index) {
 
 std::string DescribeNodeOrderSensitivity(const LogicalNode& node) {
   if (HasOperation<WindowAggregateNode>(node)) return DescribeOrderSensitivity(node);
+  if (const auto* aggregate = std::get_if<GroupAggregateNode>(&node.operation))
+    return DescribeCallsOrderSensitivity(aggregate->aggregates, node.inputs.front()->schema);
+  if (HasOperation<TopNNode>(node)) return "ROW_NUMBER chooses among rows that tie by their order of arrival";
   if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) {
     return HasTotalOrder(node, *top_n) ? "" : "rows that tie in a Top-N rank in their order of arrival";
   }

@@ -12,6 +12,7 @@
 #include "plan/fire_time_order.h"
 #include "plan/idle_inputs.h"
 #include "plan/state_ttl.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -82,6 +83,7 @@ StreamProperties UniteProperties(const std::vector<ReplacedNode>& inputs) {
 // Whether the operator acts on a row's watermark beyond judging that row, so that watermarks must ascend. A reference
 // operator advances to it, and HOP or CUMULATE fires the windows of a slice before a late row updates that slice.
 bool NeedsAscendingWatermarks(const ReplacedNode& node) {
+  if (IsUpdatingNode(*node.logical)) return false;
   const auto* aggregate = std::get_if<WindowAggregateNode>(&node.logical->operation);
   return node.mode == ExecutionMode::kReference ||
          (aggregate != nullptr && aggregate->time_column >= 0 && aggregate->window.spec.kind != WindowKind::kTumble);
@@ -92,6 +94,11 @@ std::string FindInputSerialReason(const ReplacedNode& node, size_t input_index) 
   const LogicalNode& logical = *node.logical;
   const StreamProperties& input = node.inputs[input_index].output;
   if (input.HasOrderKeys()) return "";
+  // No row is late for an updating node, which at most needs their order.
+  if (IsUpdatingNode(logical) &&
+      (!node.needs_ordered_input || (input.origin == RowOrigin::kTimers && !ContainsUnorderedFireTimes(logical)))) {
+    return "";
+  }
   const bool has_inexact_lateness = input.can_be_late && (input.has_serial_input || NeedsAscendingWatermarks(node));
   if (input.origin == RowOrigin::kMixed && (node.needs_ordered_input || has_inexact_lateness)) {
     return "the rows of a UNION ALL with a derived input interleave by the exact sequence of watermarks";
@@ -139,6 +146,7 @@ bool HasLateOverRows(const ReplacedNode& node, size_t scan_count) {
 
 // In watermark order, no other table is behind the watermark that a row carries.
 bool CanHaveLaggingTable(const ReplacedNode& node) {
+  if (IsUpdatingNode(*node.logical) && !node.needs_ordered_input) return false;
   return node.scan_mode == ScanMode::kAppend && ListScannedTables(*node.logical).size() > 1;
 }
 

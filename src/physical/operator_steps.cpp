@@ -11,6 +11,7 @@
 #include "native/reordering_operator.h"
 #include "native/session_assign_operator.h"
 #include "native/timestamp_truncation.h"
+#include "native/updating/updating_operator.h"
 #include "native/watermark_stamper.h"
 #include "native/windowed_input.h"
 #include "physical/chain_planner.h"
@@ -20,6 +21,7 @@
 #include "physical/serial_subtree.h"
 #include "physical/state_id.h"
 #include "plan/check_nodes.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -180,6 +182,13 @@ OperatorFactory PlanPlainShard(const ReplacedNode& node, OperatorStep& step, Str
 }
 
 ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  if (node.mode == ExecutionMode::kNative && IsUpdatingNode(*node.logical)) {
+    step.spills_itself = true;
+    return [logical = node.logical](const OperatorContext& context) {
+      return HasOperation<TopNNode>(*logical) ? CreateTopNOperator(*logical, context.pages)
+                                              : CreateGroupAggregateOperator(*logical, context.pages);
+    };
+  }
   if (node.mode == ExecutionMode::kNative && HasOperation<DeduplicateNode>(*node.logical)) {
     step.spills_itself = true;
     return [logical = node.logical, emits_sort_keys = node.needs_ordered_output](const OperatorContext& context) {
@@ -203,6 +212,8 @@ void PlanShardedOperator(const ReplacedNode& node, OperatorStep& step, StreamBui
     }
     input.is_ordered = (node.needs_exact_watermarks || node.inputs[index].output.HasOrderKeys()) &&
                        (node.needs_ordered_input || !is_native);
+    // Each row that it emits is then one of the reference's changes, also in the middle of an epoch.
+    input.is_ordered |= IsUpdatingNode(*node.logical) && node.inputs[index].output.origin == RowOrigin::kTables;
     key_columns.push_back(input.key_columns);
   }
   if (key_columns.front().empty()) step.distribution = Distribution::kSingle;

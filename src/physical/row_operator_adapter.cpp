@@ -9,6 +9,7 @@
 #include "physical/node_properties.h"
 #include "physical/state_estimate.h"
 #include "physical/value_block.h"
+#include "plan/updating_results.h"
 #include "reference/row_operator.h"
 #include "types/record_error.h"
 
@@ -92,7 +93,8 @@ class ReferenceOperator final : public Operator, private RowCollector {
         output_types_(GetColumnTypes(node->schema)),
         key_types_(SelectElements(GetColumnTypes(node->inputs.front()->schema), GetKeyColumns(*node, 0))),
         emits_sort_keys_(emits_sort_keys),
-        emits_watermarks_(EmitsLateTimerRows(*node)) {}
+        emits_watermarks_(EmitsLateTimerRows(*node)),
+        is_updating_(IsUpdatingNode(*node)) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     std::vector<uint32_t> next_rows(inputs.size());
@@ -107,6 +109,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
       late_rows[index].ReportRows(0, inputs[index], output);
       row_count += inputs[index].row_count;
     }
+    if (!changed_rows_.empty()) output.Emit(0, MakeBatch(output_types_, std::exchange(changed_rows_, {})));
     RecordActivity(row_count, 0);
   }
 
@@ -175,6 +178,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
   };
 
   void Emit(Row row, const Firing* firing) override {
+    if (is_updating_) return changed_rows_.push_back(std::move(row));
     LOCKSTEP_CHECK(firing != nullptr, "a sharded operator emitted a row of {} columns without a timer", row.size());
     results_.push_back({std::move(row), *firing});
   }
@@ -248,6 +252,8 @@ class ReferenceOperator final : public Operator, private RowCollector {
   bool emits_sort_keys_;
   bool emits_watermarks_;  // See CreateKeepFirstOperator.
 
+  bool is_updating_;
+  std::vector<Row> changed_rows_;  // Of an updating operator, during Process.
   int64_t watermark_ = kMinWatermark;
   std::deque<Result> results_;        // Fired and not emitted, by ascending fire time.
   std::optional<Lateness> lateness_;  // Of the row that is being processed.

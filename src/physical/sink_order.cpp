@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "physical/node_properties.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -16,6 +17,7 @@ struct RankColumns {
 };
 
 RankColumns FindRankColumns(const LogicalNode& node) {
+  if (IsUpdatingNode(node)) return {};  // With equal ranks, the changes of a key keep their order.
   const auto left_count = static_cast<int>(node.inputs.front()->schema.size());
   const auto& operation = node.operation;
   if (const auto* aggregate = std::get_if<WindowAggregateNode>(&operation)) {
@@ -100,7 +102,7 @@ bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index) {
   const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, sink_index);
   std::set<int> table_indexes;
   for (const LogicalNode* branch : branches) {
-    if (!IsStateful(*branch) || HasOperation<IntervalJoinNode>(*branch)) return false;
+    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch)) return false;
     const std::vector<const LogicalNode*> scans = CollectScans(*branch);
     if (scans.size() > 1 && branches.size() > 1) return false;
     table_indexes.insert(std::get<ScanNode>(scans.front()->operation).table->table_index);

@@ -7,6 +7,7 @@
 #include "native/reordering_operator.h"
 #include "native/window_ordering.h"
 #include "physical/node_properties.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -95,7 +96,8 @@ AttachedWindow GetOutputWindow(const LogicalNode& node) {
 
 std::map<const LogicalNode*, std::set<int>> FindUnorderedNodes(const Query& query) {
   std::map<const LogicalNode*, std::set<int>> unordered_nodes;
-  if (query.NeedsOrderedPublication()) CollectUnorderedNodes(*query.root, query.ordered_key_columns, unordered_nodes);
+  if (query.NeedsOrderedPublication() && !HasUpdatingResult(*query.root))
+    CollectUnorderedNodes(*query.root, query.ordered_key_columns, unordered_nodes);
   return unordered_nodes;
 }
 

@@ -14,10 +14,11 @@ FormatTraits GetFormatTraits(std::string_view format_name) {
 ConnectorTraits GetConnectorTraits(const TableDefinition& table) {
   static const std::map<std::string, ConnectorTraits> kTraits = {
       {"datagen", {.generates_rows = true}},
+      {"blackhole", {.accepts_any_update = true}},
       {"filesystem", {.has_location = true, .has_files = true}},
       {"jdbc", {.has_location = true, .upserts_rows = true}},
       {"kafka", {.has_location = true, .has_topics = true}},
-      {"print", {.prints_rows = true}},
+      {"print", {.prints_rows = true, .accepts_any_update = true}},
       {"upsert-kafka", {.has_location = true, .upserts_rows = true, .is_changelog = true, .has_topics = true}}};
   const auto entry = kTraits.find(OptionReader(table).FindString("connector").value_or(""));
   return entry != kTraits.end() ? entry->second : ConnectorTraits{};

@@ -12,7 +12,8 @@ struct ConnectorTraits {
   bool has_files = false;
   bool has_topics = false;  // Its records have append timestamps, and are read in append order by default.
   bool prints_rows = false;
-  bool generates_rows = false;  // A column's declared length is the default of its option 'fields.NAME.length'.
+  bool generates_rows = false;      // A column's declared length is the default of its option 'fields.NAME.length'.
+  bool accepts_any_update = false;  // It keeps no rows, so an updating result needs no key.
 };
 
 // Likewise for a format.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "plan/node_kinds.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -41,6 +42,7 @@ IdleInputRule GetIdleInputRule(const LogicalNode& node) {
       std::ranges::all_of(inputs, [&](const LogicalNode* input) { return CountTables(*input) == table_count; })) {
     return IdleInputRule::kFollow;
   }
+  if (IsUpdatingNode(node)) return IdleInputRule::kWait;  // Only its completeness marker depends on that.
   const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
   const bool has_slices =
       aggregate != nullptr && aggregate->time_column >= 0 &&

@@ -5,6 +5,7 @@
 
 #include "plan/fingerprint.h"
 #include "plan/key_conditions.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -130,7 +131,7 @@ Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64
       aggregate && aggregate->time_column >= 0) {
     return AssignWindows(input, aggregate->window.spec);
   }
-  const bool has_unbounded_history = std::holds_alternative<DeduplicateNode>(node.operation) ||
+  const bool has_unbounded_history = IsUpdatingNode(node) || std::holds_alternative<DeduplicateNode>(node.operation) ||
                                      std::holds_alternative<OverAggregateNode>(node.operation) ||
                                      std::holds_alternative<TemporalJoinNode>(node.operation) ||
                                      std::holds_alternative<IntervalJoinNode>(node.operation);

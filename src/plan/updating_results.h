@@ -1,6 +1,6 @@
 #pragma once
 
-#include "plan/logical_plan.h"
+#include "plan/node_kinds.h"
 
 // An updating node reads rows that are only appended, and outputs rows of which each replaces the earlier one with its
 // key: the grouping key, or the partition key and the rank. It never deletes a row, and no watermark affects it. Only a
@@ -17,5 +17,16 @@ inline const LogicalNode& SkipCalcs(const LogicalNode& root) {
 }
 
 inline bool HasUpdatingResult(const LogicalNode& root) { return IsUpdatingNode(SkipCalcs(root)); }
+
+// Whether the query updates its result with each row of its tables, so that a checkpoint has all changes up to its cut.
+inline bool UpdatesWithEachRecord(const Query& query) {
+  return HasUpdatingResult(*query.root) && !ContainsStatefulNode(*SkipCalcs(*query.root).inputs.front());
+}
+
+inline bool IsUpdatedSink(const LogicalPlan& plan, TableId table_index) {
+  return std::ranges::any_of(plan.queries, [&](const Query& query) {
+    return query.sink->table_index == table_index && HasUpdatingResult(*query.root);
+  });
+}
 
 }  // namespace lockstep

@@ -82,6 +82,7 @@ std::vector<const Value*> ListDistinctValuesByRank(const RowAccumulator& accumul
 }
 
 const std::vector<AggregateCall>& GetAggregateCalls(const LogicalNode& node) {
+  if (const auto* aggregate = std::get_if<GroupAggregateNode>(&node.operation)) return aggregate->aggregates;
   const auto* over = std::get_if<OverAggregateNode>(&node.operation);
   return over != nullptr ? over->aggregates : std::get<WindowAggregateNode>(node.operation).aggregates;
 }

@@ -19,7 +19,7 @@ struct RowAccumulator {
 // One accumulator for each call of a node, or none before the first fold or merge.
 using Accumulators = std::vector<RowAccumulator>;
 
-// The aggregate functions of one WindowAggregateNode or OverAggregateNode (section 5). The node must outlive it.
+// The aggregate functions of one node (section 5), which must outlive it.
 class Aggregator {
  public:
   explicit Aggregator(const LogicalNode& node);

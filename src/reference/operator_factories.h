@@ -23,5 +23,7 @@ std::unique_ptr<RowOperator> CreateWindowJoinRowOperator(const LogicalNodePtr& n
 std::unique_ptr<RowOperator> CreateIntervalJoinRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateOverAggregateRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateTemporalJoinRowOperator(const LogicalNodePtr& node);
+std::unique_ptr<RowOperator> CreateGroupAggregateRowOperator(const LogicalNodePtr& node);
+std::unique_ptr<RowOperator> CreateTopNRowOperator(const LogicalNodePtr& node);
 
 }  // namespace lockstep

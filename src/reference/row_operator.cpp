@@ -33,6 +33,8 @@ std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node) {
   if (std::holds_alternative<IntervalJoinNode>(operation)) return CreateIntervalJoinRowOperator(node);
   if (std::holds_alternative<OverAggregateNode>(operation)) return CreateOverAggregateRowOperator(node);
   if (std::holds_alternative<TemporalJoinNode>(operation)) return CreateTemporalJoinRowOperator(node);
+  if (std::holds_alternative<GroupAggregateNode>(operation)) return CreateGroupAggregateRowOperator(node);
+  if (std::holds_alternative<TopNNode>(operation)) return CreateTopNRowOperator(node);
   throw InternalError("the node '{}' has no row operator", DescribeNode(*node));
 }
 

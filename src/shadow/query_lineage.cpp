@@ -5,6 +5,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "plan/updating_results.h"
 #include "reference/window.h"
 
 namespace lockstep {
@@ -32,6 +33,14 @@ ExpressionPtr InlineProjections(const ExpressionPtr& expression, const CalcNode&
                         [&](const Expression& column) { return GetUncheckedProjection(calc, column.column_index); });
 }
 
+// Returns the keys and the calls of an aggregate, with or without a window.
+std::optional<GroupAggregateNode> FindGrouping(const LogicalNode& node) {
+  if (const auto* aggregate = GetIf<WindowAggregateNode>(node))
+    return {{aggregate->key_columns, aggregate->aggregates}};
+  if (const auto* aggregate = GetIf<GroupAggregateNode>(node)) return *aggregate;
+  return std::nullopt;
+}
+
 struct InputColumn {
   const LogicalNode* node = nullptr;
   int column = -1;
@@ -46,7 +55,7 @@ std::vector<InputColumn> ListSourceColumns(const LogicalNode& node, int column) 
     for (const int index : CollectColumns(*calc->projections[column])) sources.push_back({first, index});
   } else if (GetIf<UnionNode>(node) != nullptr) {
     for (const LogicalNodePtr& input : node.inputs) sources.push_back({input.get(), column});
-  } else if (const auto* aggregate = GetIf<WindowAggregateNode>(node)) {
+  } else if (const std::optional<GroupAggregateNode> aggregate = FindGrouping(node)) {
     std::vector<int> arguments = aggregate->key_columns;
     for (const AggregateCall& call : aggregate->aggregates) arguments.push_back(call.argument_column);
     if (column < std::ssize(arguments) && arguments[column] >= 0) sources.push_back({first, arguments[column]});
@@ -84,6 +93,7 @@ struct WindowRole {
 };
 
 std::optional<WindowRole> FindWindowRole(const LogicalNode& node, int column) {
+  if (IsUpdatingNode(node)) return std::nullopt;  // No window completes its rows.
   if (const int index = column - (GetColumnCount(node) - 3); index >= 0) {
     if (const auto* assign = GetIf<WindowAssignNode>(node)) return WindowRole{assign->window, index};
     if (const auto* aggregate = GetIf<WindowAggregateNode>(node)) return WindowRole{aggregate->window.spec, index};
@@ -141,7 +151,7 @@ int FindKeySource(const LogicalNode& node, int column, size_t input_index) {
     if (key == join->keys.end()) return -1;
     return input_index == 0 ? key->left_column : key->right_column;
   }
-  if (const auto* aggregate = GetIf<WindowAggregateNode>(node)) {
+  if (const std::optional<GroupAggregateNode> aggregate = FindGrouping(node)) {
     return column < std::ssize(aggregate->key_columns) ? aggregate->key_columns[column] : -1;
   }
   const auto* assign = GetIf<WindowAssignNode>(node);

@@ -8,6 +8,7 @@
 #include "sql/parser/parser.h"
 #include "sql/plan_limits.h"
 #include "sql/planner/passes.h"
+#include "sql/planner/result_key.h"
 #include "sql/settings.h"
 
 namespace lockstep {
@@ -94,6 +95,7 @@ class JobCompiler {
                       "parallel job's output has no order");
     }
     LimitSinkCount(queries_);
+    RefuseSharedUpdatingKeys(queries_);
     return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }
 

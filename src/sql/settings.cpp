@@ -11,6 +11,7 @@
 #include "plan/node_kinds.h"
 #include "plan/option_class.h"
 #include "plan/option_reader.h"
+#include "plan/updating_results.h"
 #include "plan/upgrade_settings.h"
 #include "sql/relation/expression_rewrite.h"
 #include "types/calendar.h"
@@ -123,7 +124,7 @@ bool DependsOnMiniBatch(const LogicalNode& node, bool has_all_watermarks) {
 
 void AddIdleTimeoutRefusals(const OptionMap& settings, const LogicalNode& node, std::vector<Refusal>& refusals) {
   for (const LogicalNodePtr& input : node.inputs) AddIdleTimeoutRefusals(settings, *input, refusals);
-  if (!IsStateful(node) || GetIdleInputRule(node) != IdleInputRule::kWait) return;
+  if (!IsStateful(node) || IsUpdatingNode(node) || GetIdleInputRule(node) != IdleInputRule::kWait) return;
   for (const LogicalNode* scan : CollectScans(node)) {
     const TableDefinition& table = *std::get<ScanNode>(scan->operation).table;
     const std::string timeout = GetSetting(table.options, "scan.watermark.idle-timeout");
@@ -236,6 +237,12 @@ LogicalNodePtr ApplyStateTtl(const LogicalNodePtr& root, int64_t ttl_ms) {
 
 void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root) {
   if (ReadStateTtl(settings) == 0) return;
+  if (IsUpdatingNode(root)) {
+    throw PlanError(root.location,
+                    "with '{}', Flink would restart the keys of this updating result that were not written for that "
+                    "long; remove the setting, and give other operators their TTL with a STATE_TTL hint",
+                    kStateRetentionKey);
+  }
   const auto* over = std::get_if<OverAggregateNode>(&root.operation);
   if (over != nullptr ? !over->frame.IsBoundedRange() : std::holds_alternative<TemporalJoinNode>(root.operation)) {
     throw PlanError(root.location,

@@ -12,6 +12,7 @@
 #include "connectors/sink_reader.h"
 #include "physical/node_properties.h"
 #include "physical/sink_order.h"
+#include "plan/updating_results.h"
 #include "reference/driver/override_text.h"
 #include "simulation/job_versions.h"
 #include "simulation/simulated_sinks.h"
@@ -26,8 +27,34 @@ std::string DescribeDifference(const std::vector<std::string>& rows, const std::
                      is_unexpected ? "unexpected" : "missing", is_unexpected ? *row : *expected_row);
 }
 
+// Returns the sorted rows of the table that `changes` leave.
+std::vector<std::string> ApplyChanges(const std::vector<std::string>& changes) {
+  std::set<std::string_view> keys;
+  std::vector<std::string> rows;
+  std::copy_if(changes.rbegin(), changes.rend(), std::back_inserter(rows),
+               [&](const std::string& row) { return keys.insert(ExtractRowKey(row)).second; });
+  std::ranges::sort(rows);
+  return rows;
+}
+
+// Returns one of `changes` unless, for each key, they are a subsequence of `expected_changes`.
+std::optional<std::string> FindUnexpectedChange(const std::vector<std::string>& changes,
+                                                const std::vector<std::string>& expected_changes) {
+  std::map<std::string_view, std::deque<std::string_view>> unmatched_changes;  // By key.
+  for (const std::string& row : changes) unmatched_changes[ExtractRowKey(row)].emplace_back(row);
+  for (const std::string& row : expected_changes) {
+    std::deque<std::string_view>& rows = unmatched_changes[ExtractRowKey(row)];
+    if (!rows.empty() && rows.front() == row) rows.pop_front();
+  }
+  for (const auto& [key, rows] : unmatched_changes) {
+    if (!rows.empty()) return std::string(rows.front());
+  }
+  return std::nullopt;
+}
+
 TopicOptions DrawTopicOptions(Scheduler& scheduler, const LogicalPlan& plan, int table_index, bool has_punctual_input) {
   TopicOptions options{scheduler.DrawChoice<uint32_t>({1, 2, 3, 7}), scheduler.DrawChance(0.5)};
+  options.is_keyed |= IsUpdatedSink(plan, table_index);
   const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, table_index);
   const auto emits_late_rows = [](const LogicalNode* node) {
     const auto* over = std::get_if<OverAggregateNode>(&node->operation);
@@ -217,6 +244,17 @@ void SimulatedJob::CheckOutcome() {
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
     std::vector<std::string> rows;
     sink->GetReader().ReadCommitted([&](std::string_view payload) { rows.emplace_back(payload); });
+    const bool is_updated = IsUpdatedSink(workload_.plan, table_index);
+    if (is_updated) {
+      const auto is_unordered = [&](const Query& query) {
+        return query.sink->table_index == table_index && !UpdatesWithEachRecord(query);
+      };
+      const std::optional<std::string> change = FindUnexpectedChange(rows, (*expected_rows)[table_index]);
+      if (change && std::ranges::none_of(workload_.plan.queries, is_unordered))
+        return RecordViolation(fmt::format("P1: the change {} is wrong, repeated or out of order", *change));
+      for (std::vector<std::string>* changes : {&rows, &(*expected_rows)[table_index]})
+        *changes = ApplyChanges(*changes);
+    }
     std::ranges::sort(rows);
     if (!IsSinkComplete(manifest, table_index)) {
       std::vector<std::string> excess_rows;
@@ -229,7 +267,7 @@ void SimulatedJob::CheckOutcome() {
       return RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,
                                          DescribeDifference(rows, (*expected_rows)[table_index])));
     }
-    CheckMarkers(input, table_index, rows);
+    if (!is_updated) CheckMarkers(input, table_index, rows);
   }
 }
 

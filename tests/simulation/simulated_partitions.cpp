@@ -50,7 +50,7 @@ class TopicPartitioner final : public SinkPartitioner {
   std::optional<uint32_t> ComputePartitionKey(std::string_view row, int /*node_index*/) const override {
     ByteReader reader(row);
     if (!options_.is_keyed) return std::nullopt;
-    return static_cast<uint32_t>(ComputeChecksum(ReadTopicRow(reader).format_bytes));
+    return static_cast<uint32_t>(ComputeChecksum(ExtractRowKey(ReadTopicRow(reader).format_bytes)));
   }
 
  private:

@@ -15,11 +15,14 @@ namespace lockstep {
 
 struct TopicOptions {
   uint32_t partition_count = 1;
-  bool is_keyed = false;  // By the whole row.
+  bool is_keyed = false;  // By ExtractRowKey.
   // How far a row's rank may be below that of an earlier row of its partition.
   std::optional<int64_t> max_disorder_ms;
   bool keeps_input_order = false;  // The rows of one input partition must be in the order of their positions.
 };
+
+// In a case with an updating query, the columns whose names start with "value_" follow the key. Other rows are keys.
+inline std::string_view ExtractRowKey(std::string_view row) { return row.substr(0, row.find("\"value_")); }
 
 std::unique_ptr<SinkEncoder> CreateTopicEncoder(std::unique_ptr<SinkEncoder> format_encoder);
 std::shared_ptr<const SinkPartitioner> CreateTopicPartitioner(const TopicOptions& options);

@@ -5,6 +5,7 @@
 
 #include "connectors/sink_reader.h"
 #include "physical/physical_plan.h"
+#include "plan/updating_results.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -48,7 +49,9 @@ std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobC
   } catch (const JobError&) {
     return std::nullopt;
   }
-  for (auto& [table_index, payloads] : rows) std::ranges::sort(payloads);
+  for (auto& [table_index, payloads] : rows) {
+    if (!IsUpdatedSink(plan, table_index)) std::ranges::sort(payloads);
+  }
   return rows;
 }
 

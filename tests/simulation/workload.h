@@ -11,7 +11,8 @@
 
 namespace lockstep {
 
-using SinkRows = std::map<int, std::vector<std::string>>;  // Sorted payloads, by the sink's table index.
+// Payloads by the sink's table index. They are sorted, unless they are the changes of an updating query.
+using SinkRows = std::map<int, std::vector<std::string>>;
 
 // A case directory (job.sql and its input), with the reference's result.
 struct Workload {

@@ -103,7 +103,7 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
             seed, has_overrides=arguments.link != "simulation", is_for_flink=arguments.link == "flink"
         )
     else:
-        job = get_link(arguments.link).generate_job(seed, uses_append_order, counts)
+        job = get_link(arguments.link).generate_job(seed, uses_append_order, arguments.updates, counts)
     if pattern := arguments.operator:
         queries = (query for query in job.queries if any(re.search(pattern, name) for name in query.operators))
         job = replace(job, queries=tuple(queries))
@@ -140,6 +140,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--operator", help="keep only the queries with an operator that matches this regular expression"
     )
+    parser.add_argument("--updates", action="store_true", help="end each query with an updating operator")
     parser.add_argument("--chains", action="store_true", help="draw long chains of keyed operators")
     parser.add_argument(
         "--idle-tables", action="store_true", help="draw chains of operators over tables that become idle"

@@ -11,11 +11,22 @@ from pathlib import Path
 from typing import Any
 
 from .job import write_json_lines
-from .outcome import CRASHED, FAILED, FINISHED, OVER_LIMIT, REFUSED, Outcome, count_lines, read_sink_directories
+from .outcome import (
+    CRASHED,
+    FAILED,
+    FINISHED,
+    OVER_LIMIT,
+    REFUSED,
+    Outcome,
+    count_lines,
+    parse_printed_rows,
+    read_sink_directories,
+)
 
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", PROJECT_ROOT / "build" / "lockstep")).resolve()
 TIMEOUT_SECONDS = 120
+PRINTED_FILE = "printed.txt"  # The standard output of all `run` commands of a case.
 EXIT_STATUSES = {0: FINISHED, 2: REFUSED, 3: FAILED}
 # An early stop terminates the workers at any point, so the kernel must end the engines that they have started.
 KILL_WITH_PARENT_PREFIX = ("setpriv", "--pdeathsig=KILL")
@@ -23,16 +34,23 @@ KILL_WITH_PARENT_PREFIX = ("setpriv", "--pdeathsig=KILL")
 
 def run_process(case: Path, command: Sequence[str | Path], timeout: float) -> tuple[int | None, str]:
     """Returns the exit status and the output. The status is None if the process and its children were killed."""
-    command = [*KILL_WITH_PARENT_PREFIX, *command]
-    with subprocess.Popen(
-        command, cwd=case, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, start_new_session=True
-    ) as process:
-        try:
-            output, _ = process.communicate(timeout=timeout)
-            return process.returncode, output.decode(errors="replace").strip()
-        except subprocess.TimeoutExpired:
-            os.killpg(process.pid, signal.SIGKILL)
-            return None, f"no result after {timeout} s"
+    is_run = command[1] == "run"
+    with (case / PRINTED_FILE).open("ab") as printed_file:
+        # A kill can leave a part of a line, which the next run prints again.
+        printed_file.truncate((case / PRINTED_FILE).read_bytes().rfind(b"\n") + 1)
+        with subprocess.Popen(
+            [*KILL_WITH_PARENT_PREFIX, *command],
+            cwd=case,
+            stdout=printed_file if is_run else subprocess.PIPE,
+            stderr=subprocess.PIPE if is_run else subprocess.STDOUT,
+            start_new_session=True,
+        ) as process:
+            try:
+                output = process.communicate(timeout=timeout)[1 if is_run else 0]
+                return process.returncode, output.decode(errors="replace").strip()
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, signal.SIGKILL)
+                return None, f"no result after {timeout} s"
 
 
 def classify_exit(exit_status: int | None, output: str) -> str:
@@ -50,7 +68,8 @@ def run_lockstep(case: Path, arguments: Sequence[str], output_name: str) -> tupl
     if status != FINISHED:
         return Outcome(status, f"exit status {exit_status}: {output if status == CRASHED else output[-1500:]}"), {}
     report = json.loads((case / "report.json").read_text())
-    return Outcome(status, rows=read_sink_directories(case / output_name)), report
+    rows = read_sink_directories(case / output_name) | parse_printed_rows((case / PRINTED_FILE).read_bytes())
+    return Outcome(status, rows=rows), report
 
 
 def run_reference(case: Path) -> tuple[Outcome, dict[str, Any]]:

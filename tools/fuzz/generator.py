@@ -9,6 +9,7 @@ from .job import Job
 from .queries import QueryGenerator
 from .relations import Relation, generate_window
 from .tables import TableGenerator, generate_timeline
+from .updating_queries import UpdatingQueryGenerator
 
 # Of the whole job.
 ROW_COUNTS = (30, 300, 1020, 1020, 1020, 1500, 2500)
@@ -24,7 +25,9 @@ def remove_single_partition_queries(job: Job) -> Job:
     return replace(job, queries=tuple(query for query in job.queries if query.table_names not in excluded_sets))
 
 
-def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, is_for_flink: bool = False) -> Job:
+def generate_job(
+    seed: int, allows_overrides: bool, uses_append_order: bool, is_for_flink: bool = False, updates: bool = False
+) -> Job:
     """For Flink, all queries of a table read it alike, and no table of a job with several is ever wholly idle."""
     random = Random(seed)
     timeline = generate_timeline(random)
@@ -40,8 +43,9 @@ def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, is_
     name_numbers = itertools.count(1)
     # Many aggregates of one table have common keys, slices and accumulators.
     is_shared = random.random() < 0.15
+    generator_type = UpdatingQueryGenerator if updates else QueryGenerator
     queries = tuple(
-        QueryGenerator(random, timeline, relations, versions, windows, name_numbers, stresses_planner).generate_query(
+        generator_type(random, timeline, relations, versions, windows, name_numbers, stresses_planner).generate_query(
             is_shared
         )
         for _ in range(8 if is_shared else random.choice((1, 2, 3, 4, 6)))

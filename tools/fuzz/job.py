@@ -49,17 +49,27 @@ class Query:
     avoided_order_count: int
     max_table_row_count: int  # Bounds the size of its relations.
     repeated_table_names: frozenset[str] = frozenset()  # The tables that it reads over several paths.
+    # Set for an updating query. They precede `outputs`, whose names start with "value_".
+    key_outputs: tuple[Output, ...] | None = None
+    has_primary_key: bool = False
+
+    def list_outputs(self) -> tuple[Output, ...]:
+        return (*(self.key_outputs or ()), *self.outputs)
 
     def format_definitions(self) -> str:
-        columns = ",\n".join(f"  {output.name} {output.sql_type}" for output in self.outputs)
+        columns = ",\n".join(f"  {output.name} {output.sql_type}" for output in self.list_outputs())
         options = f"'connector'='filesystem', 'path'='output/{self.sink_name}', 'format'='json'"
+        if self.key_outputs is not None:
+            options = f"'connector'='print', 'print-identifier'='{self.sink_name}'"
+            if self.has_primary_key:
+                columns += f",\n  PRIMARY KEY ({', '.join(output.name for output in self.key_outputs)}) NOT ENFORCED"
         views = [f"CREATE VIEW {name} AS {select};" for name, select in self.steps if self.uses_views]
         return "\n".join([f"CREATE TABLE {self.sink_name} (\n{columns}\n) WITH ({options});", *views])
 
     def format_insert(self) -> str:
         common_tables = ",\n".join(f"{name} AS ({select})" for name, select in self.steps)
         with_clause = "" if self.uses_views else f"WITH {common_tables}\n"
-        expressions = ", ".join(f"{output.expression} AS {output.name}" for output in self.outputs)
+        expressions = ", ".join(f"{output.expression} AS {output.name}" for output in self.list_outputs())
         return f"INSERT INTO {self.sink_name}\n{with_clause}SELECT {expressions} FROM {self.steps[-1][0]};"
 
 

@@ -37,7 +37,7 @@ class CaseResult:
 
 
 class Link(Protocol):
-    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job: ...
+    def generate_job(self, seed: int, uses_append_order: bool, updates: bool, counts: Counter[str]) -> Job: ...
 
     def check_case(self, case: Path, job: Job) -> CaseResult: ...
 
@@ -68,9 +68,11 @@ class FlinkLink:
     def __init__(self) -> None:
         self.oracle = FlinkOracle()
 
-    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
+    def generate_job(self, seed: int, uses_append_order: bool, updates: bool, counts: Counter[str]) -> Job:
         """Leaves out the queries whose result Flink does not determine, and counts them."""
-        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order, is_for_flink=True)
+        job = generate_job(
+            seed, allows_overrides=True, uses_append_order=uses_append_order, updates=updates, is_for_flink=True
+        )
         for query in job.queries:
             counts["section 14, choices of an order-insensitive form"] += query.avoided_order_count
             counts["section 14, excluded queries"] += bool(query.open_constructs)
@@ -96,16 +98,23 @@ class FlinkLink:
         return CaseResult(compare_outcomes(expected, outcome), outcome, report, counts)
 
 
-def generate_run_options(random: Random) -> list[str]:
+def generate_run_options(random: Random, job: Job) -> list[str]:
     options = [f"--parallelism={random.choice((1, 2, 3, 8))}"]
     if random.random() < 0.8:
         options.append(f"--batch-size={random.choice((1, 7, 7, 50, 50, 300))}")
-    if random.random() < 0.05:
+    # The lines that several nodes print have no order.
+    if random.random() < 0.05 and all(query.key_outputs is None for query in job.queries):
         options.append(f"--nodes={random.randint(2, 3)}")
     if random.random() < 0.3:
         # A generated job has kilobytes of state.
         options.append(f"--memory-limit={random.choice((1, 1, 8, 64, 512))}KiB")
     return options
+
+
+def can_merge_failing_change(job: Job, reference_outcome: Outcome) -> bool:
+    """The reference evaluates every change of an updating result, and `run` only those that it publishes."""
+    is_updating = any(query.key_outputs is not None for query in job.queries)
+    return is_updating and "comes from an operator's state" in reference_outcome.message
 
 
 def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | None:
@@ -121,15 +130,16 @@ def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | N
 
 
 class NativeLink:
-    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
-        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order)
-        if Random(f"failing results {seed}").random() < 0.5:
+    def generate_job(self, seed: int, uses_append_order: bool, updates: bool, counts: Counter[str]) -> Job:
+        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order, updates=updates)
+        # Which changes of an updating query are skipped depends on the checkpoints.
+        if Random(f"failing results {seed}").random() < 0.5 or updates:
             return job
         return replace(job, settings=(*job.settings, ("lockstep.skip.failing-results", "true")))
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         expected, reference_report = run_reference(case)
-        if expected.status == OVER_LIMIT:
+        if expected.status == OVER_LIMIT or can_merge_failing_change(job, expected):
             return CaseResult(None, expected, {})
         random = Random(f"run options {job.seed}")
         reference_fraction = random.choice((0, 0, 0, 0, 0.2, 0.5))
@@ -144,14 +154,14 @@ class NativeLink:
         commands = []
         report: dict[str, Any] = {}
         for _ in range(random.choice((0, 0, 0, 0, 1, 3))):
-            commands.append(["run", *plan_options, *generate_run_options(random), "--checkpoint-interval=1ms"])
+            commands.append(["run", *plan_options, *generate_run_options(random, job), "--checkpoint-interval=1ms"])
             exit_status, output = run_process(case, [BINARY, *commands[-1], "job.sql"], random.uniform(0.02, 0.12))
             counts["kills"] += exit_status is None
             if classify_exit(exit_status, output) == CRASHED:
                 actual = Outcome(CRASHED, f"exit status {exit_status}: {output}")
                 break
         else:
-            commands.append(["run", *plan_options, *generate_run_options(random)])
+            commands.append(["run", *plan_options, *generate_run_options(random, job)])
             actual, report = run_lockstep(case, commands[-1], "output")
 
         difference = compare_outcomes(expected, actual)
@@ -170,13 +180,15 @@ class NativeLink:
 class SimulationLink(NativeLink):
     """Leaves the schedule and the comparison to the cluster simulator, which repeats exactly from a seed."""
 
-    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
+    def generate_job(self, seed: int, uses_append_order: bool, updates: bool, counts: Counter[str]) -> Job:
         """The simulator makes its own overrides, from live input."""
-        return generate_job(seed, allows_overrides=False, uses_append_order=uses_append_order)
+        return generate_job(seed, allows_overrides=False, uses_append_order=uses_append_order, updates=updates)
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)
         if outcome.status == OVER_LIMIT or (outcome.status == REFUSED and find_declared_reason(outcome.message)):
+            return CaseResult(None, outcome, report)
+        if can_merge_failing_change(job, outcome):
             return CaseResult(None, outcome, report)
         arguments = f"--seed={job.seed} --count=1 ."
         exit_status, output = run_process(case, [BINARY.with_name("simulate"), *arguments.split()], TIMEOUT_SECONDS)

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -26,8 +27,30 @@ class Difference:
     description: str
 
 
+def count_rows(lines: Iterable[bytes]) -> Counter[bytes]:
+    """A row with a column "value_*" replaces the earlier one that is equal up to that column."""
+    appended_rows: Counter[bytes] = Counter()
+    updated_rows = {}
+    for line in lines:
+        key, separator, _ = line.partition(b'"value_')
+        if separator:
+            updated_rows[key] = line
+        else:
+            appended_rows[line] += 1
+    return appended_rows + Counter(updated_rows.values())
+
+
 def count_lines(paths: list[Path]) -> Counter[bytes]:
-    return Counter(line for path in paths for line in path.read_bytes().split(b"\n")[:-1])
+    return count_rows(line for path in paths for line in path.read_bytes().split(b"\n")[:-1])
+
+
+def parse_printed_rows(text: bytes) -> dict[str, Counter[bytes]]:
+    """Returns the rows of print sinks by their 'print-identifier'."""
+    lines: dict[str, list[bytes]] = {}
+    for line in text.split(b"\n")[:-1]:
+        identifier, row = line.split(b"> ", 1)
+        lines.setdefault(identifier.decode(), []).append(row)
+    return {identifier: count_rows(rows) for identifier, rows in lines.items()}
 
 
 def read_sink_directories(directory: Path) -> dict[str, Counter[bytes]]:

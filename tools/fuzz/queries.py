@@ -356,6 +356,12 @@ class QueryGenerator:
         result = replace(source, columns=columns, window=window, has_open_order=has_open_order, may_be_late=False)
         return self.add_step(select, replace(result, size=size))
 
+    def generate_rank_order(self, sort_columns: Sequence[Column]) -> str:
+        if any(column.kind == Kind.FLOATING and column.has_special_values for column in sort_columns):
+            self.open_constructs.add("Top-N with NaN or signed zeros")
+        directions = ("", " ASC", " DESC", " DESC", " ASC NULLS LAST", " DESC NULLS FIRST")
+        return ", ".join(column.name + self.random.choice(directions) for column in sort_columns)
+
     def add_top_n(self, source: Relation) -> Relation:
         keys = self.choose_keys(source)
         candidates = [column for column in source.columns if column.kind in SCALAR_KINDS and column not in keys]
@@ -368,10 +374,7 @@ class QueryGenerator:
         if not sort_columns:
             return source
         self.operators.add("window Top-N")
-        if any(column.kind == Kind.FLOATING and column.has_special_values for column in sort_columns):
-            self.open_constructs.add("Top-N with NaN or signed zeros")
-        directions = ("", " ASC", " DESC", " DESC", " ASC NULLS LAST", " DESC NULLS FIRST")
-        order = ", ".join(column.name + self.random.choice(directions) for column in sort_columns)
+        order = self.generate_rank_order(sort_columns)
         over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY {order}"
         condition = self.random.choice(("= 1", "<= 1", "<= 3", "< 6", "<= 50", "BETWEEN 2 AND 4"))
         if keys and self.draw_planner_flag(0.05):
@@ -496,6 +499,9 @@ class QueryGenerator:
             # Flink fails on a NULL time attribute in a sink, which a FULL JOIN nearly always gives.
             is_cast = self.draw_flag(0.9 if any("FULL" in operator for operator in self.operators) else 0.5)
             outputs.append(Output(name, f"CAST({name} AS {sql_type})" if is_cast else name, sql_type))
+        return self.create_query(root, outputs)
+
+    def create_query(self, root: Relation, outputs: Sequence[Output]) -> Query:
         return Query(
             sink_name=self.create_name("sink"),
             steps=tuple(self.steps),

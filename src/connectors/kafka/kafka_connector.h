@@ -15,7 +15,7 @@ std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context);
 // Reads from the earliest offset, and gives a tombstone a row (plan/tombstone_column.h).
 std::shared_ptr<const Source> CreateUpsertKafkaSource(const ConnectorContext& context);
 
-// With rows that are only appended, 'upsert-kafka' is a Kafka sink whose key is the primary key.
+// No query deletes a row, so 'upsert-kafka' is a Kafka sink whose key is the primary key.
 std::shared_ptr<const Sink> CreateUpsertKafkaSink(const ConnectorContext& context);
 
 }  // namespace lockstep

@@ -155,4 +155,13 @@ std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataTy
   return "LISTAGG concatenates in row order";
 }
 
+std::string DescribeCallsOrderSensitivity(std::span<const AggregateCall> calls, const Schema& input) {
+  for (const AggregateCall& call : calls) {
+    if (call.argument_column < 0) continue;
+    std::string reason = DescribeCallOrderSensitivity(call, input[call.argument_column].type);
+    if (!reason.empty()) return reason;
+  }
+  return "";
+}
+
 }  // namespace lockstep

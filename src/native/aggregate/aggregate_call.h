@@ -23,4 +23,7 @@ bool NeedsDistinctValues(const AggregateCall& call);
 // Returns why the call's result depends on the order of its rows, or an empty string.
 std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataType& argument_type);
 
+// Returns the first such reason among `calls` over `input`.
+std::string DescribeCallsOrderSensitivity(std::span<const AggregateCall> calls, const Schema& input);
+
 }  // namespace lockstep

@@ -103,10 +103,8 @@ ColumnPtr AggregateDefinition::ComputeSortKeys(const Batch& results, WindowColum
 
 std::string DescribeAggregateOrderSensitivity(const LogicalNode& node) {
   const auto& aggregate = std::get<WindowAggregateNode>(node.operation);
-  for (const AggregateCall& call : aggregate.aggregates) {
-    std::string reason = DescribeCallOrderSensitivity(call, GetCallArgumentType(node, call));
-    if (!reason.empty()) return reason;
-  }
+  std::string reason = DescribeCallsOrderSensitivity(aggregate.aggregates, node.inputs.front()->schema);
+  if (!reason.empty()) return reason;
   if (aggregate.time_column >= 0 && aggregate.window.spec.kind == WindowKind::kSession) {
     return "a row joins only the sessions that are open when it arrives";
   }

@@ -52,6 +52,7 @@ class ChainOperator final : public Operator {
     return inner_->FindMarkerBound(timeline_.applied_number());
   }
 
+  void Flush(OperatorOutput& output) override { inner_->Flush(output); }
   void SpillLargeValues(size_t min_bytes) override { inner_->SpillLargeValues(min_bytes); }
   void MoveHeldRowsToPages(PageAllocator& pages) override { inner_->MoveHeldRowsToPages(pages); }
 

@@ -74,6 +74,7 @@ class TimerStage : public Operator {
     return bound;
   }
 
+  void Flush(OperatorOutput& output) override { inner_->Flush(output); }
   void SpillLargeValues(size_t min_bytes) override { inner_->SpillLargeValues(min_bytes); }
   void MoveHeldRowsToPages(PageAllocator& pages) override { inner_->MoveHeldRowsToPages(pages); }
   void Snapshot(StateWriter& writer) override { inner_->Snapshot(writer); }

@@ -7,6 +7,7 @@
 #include "connectors/scan_scope.h"
 #include "plan/failing_result_policy.h"
 #include "plan/fingerprint.h"
+#include "plan/updating_results.h"
 #include "reference/driver/append_order.h"
 #include "reference/driver/watermark_order.h"
 #include "reference/operator_tree.h"
@@ -51,6 +52,8 @@ class QueryRunner final : public RowCollector {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
     for (const LogicalNodePtr& leaf : tree_.leaves())
       leaves_.push_back({std::get<ScanNode>(leaf->operation).table->table_index});
+    if (const Query& query = job.plan.queries[query_index]; options_.merges_updates && HasUpdatingResult(*query.root))
+      merged_key_columns_.assign(query.ordered_key_columns.begin(), query.ordered_key_columns.end());
     if (options_.complete_watermarks.contains(query_index))
       complete_rows_ = DueRows(options_.complete_watermarks.at(query_index));
     if (options_.saved_watermarks.contains(query_index))
@@ -59,6 +62,12 @@ class QueryRunner final : public RowCollector {
   }
 
   void Emit(Row row, const Firing* /*firing*/) override {
+    if (merged_key_columns_.empty()) return OutputRow(std::move(row));
+    Row key = SelectColumns(row, merged_key_columns_);
+    merged_rows_.insert_or_assign(std::move(key), std::move(row));
+  }
+
+  void OutputRow(Row row) {
     ++result_.output_row_count;
     for (DueRows* rows : {&complete_rows_, &saved_rows_}) rows->AddRow(branch_watermark_);
     output_rows_.push_back(std::move(row));
@@ -116,6 +125,7 @@ class QueryRunner final : public RowCollector {
   }
 
   ReferenceQueryResult Finish() {
+    for (auto& [key, row] : merged_rows_) OutputRow(std::move(row));
     FlushOutput();
     result_.watermark = tree_.GetOutputWatermark();
     result_.is_complete_row = complete_rows_.ReleaseFlags();
@@ -189,6 +199,8 @@ class QueryRunner final : public RowCollector {
   std::unique_ptr<SinkEncoder> encoder_;
   std::vector<DataType> output_types_;
   std::vector<Row> output_rows_;
+  std::vector<int> merged_key_columns_;  // See ReferenceOptions::merges_updates.
+  std::map<Row, Row, KeyLess> merged_rows_;
   std::map<int64_t, int64_t> start_positions_;  // By partition id.
   DueRows complete_rows_;
   DueRows saved_rows_;

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "plan/updating_results.h"
+
 namespace lockstep {
 namespace {
 
@@ -38,7 +40,9 @@ void OutputCollector::AddRows(EncodedRows rows) {
 
 void OutputCollector::Append(int query_index, std::string bytes, std::vector<RepeatedOutputKey> keys) {
   if (bytes.empty()) return;
-  if (keys.empty() && bytes.size() >= kMinSegmentSize)
+  const bool needs_order = !keys.empty() || (query_index != OutputSegment::kAuditIndex &&
+                                             HasUpdatingResult(*plan_.logical_plan.queries[query_index].root));
+  if (!needs_order && bytes.size() >= kMinSegmentSize)
     return host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
   OutputSegment& buffer = buffers_.try_emplace(query_index, OutputSegment{checkpoint_id_, query_index}).first->second;
   buffered_bytes_ -= buffer.GetByteSize();

@@ -153,7 +153,9 @@ void Shard::Run(const EpochPlan& plan, size_t row_budget, Duration now, Operator
     AdvanceLoggingFragments(row_budget, now, output);
     MergeSmallFragments();
   }
-  if (plan.is_checkpoint && IsCombiner()) fragments_.front().Flush(output);
+  for (Fragment& fragment : fragments_) {
+    if (plan.is_checkpoint && fragment.IsResident()) fragment.Flush(output);
+  }
   LimitMemory(now, output);
 
   if (!HasDueWork(now)) {

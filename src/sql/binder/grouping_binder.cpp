@@ -12,7 +12,10 @@ namespace lockstep {
 
 GroupingBinder::GroupingBinder(const SelectClause& select, RelationPtr input, const Scope& scope,
                                const TimeZone& time_zone)
-    : input_(std::move(input)), binder_(scope, time_zone), location_(select.grouping_location) {
+    : input_(std::move(input)),
+      binder_(scope, time_zone),
+      location_(select.grouping_location),
+      has_ttl_hint_(!select.state_ttl_hint.empty()) {
   size_t legacy_window_count = 0;
   std::map<const SyntaxExpression*, int> bound_keys;  // The sets of a CUBE share their keys.
   for (const SyntaxExpressions& set : ExpandGroupingSets(select.grouping_sets, binder_)) {
@@ -170,7 +173,8 @@ RelationPtr GroupingBinder::CreateRelation() const {
 }
 
 RelationPtr GroupingBinder::CreateAggregate(const std::vector<int>& key_indexes) const {
-  AggregateRelation operation{.expanded_key_count = key_sets_.size() > 1 ? keys_.size() : 0};
+  AggregateRelation operation{.expanded_key_count = key_sets_.size() > 1 ? keys_.size() : 0,
+                              .has_ttl_hint = has_ttl_hint_};
   for (const int index : key_indexes) operation.keys.push_back(keys_.expressions()[index]);
   for (const Term& term : terms_) {
     if (const auto* aggregate = std::get_if<AggregateTerm>(&term)) operation.terms.push_back(*aggregate);

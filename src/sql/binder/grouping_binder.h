@@ -59,6 +59,7 @@ class GroupingBinder {
   RelationPtr input_;
   ExpressionBinder binder_;
   SqlLocation location_;
+  bool has_ttl_hint_;
   ExpressionSet keys_;
   KeySyntaxIndex key_syntax_{binder_};
   std::vector<std::vector<int>> key_sets_;  // Sorted indexes into keys_.

@@ -39,8 +39,8 @@ void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
 void ValidateWindowKeys(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location) {
   if (!input.FindRole(aggregate.keys, WindowRole::kStart) || !input.FindRole(aggregate.keys, WindowRole::kEnd)) {
     throw PlanError(location,
-                    "this aggregation would update its results; group by both window_start and window_end of a window "
-                    "table function");
+                    "Flink's optimizer decides whether this aggregation would update its results; group by both "
+                    "window_start and window_end of a window table function, unchanged");
   }
   input.RequireVariableBounds(aggregate.keys, "aggregation", location);
   const WindowSpec& window = input.window->spec;
@@ -120,24 +120,47 @@ LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const PlannedSt
   return MakeCalc(input.node, nullptr, columns.expressions(), {}, location);
 }
 
+// Sets the keys and the calls of `node`, and returns the input columns that they read.
+ExpressionSet LowerAggregate(const Expressions& keys, const std::vector<AggregateTerm>& terms, auto& node) {
+  ExpressionSet columns;
+  for (const ExpressionPtr& key : keys) node.key_columns.push_back(columns.FindOrAdd(key));
+  for (const AggregateTerm& term : terms) node.aggregates.push_back(LowerAggregateTerm(term, columns));
+  return columns;
+}
+
+Schema MakeAggregateSchema(const auto& node, const LogicalNode& input) {
+  Schema schema;
+  for (const int column : node.key_columns) schema.push_back(input.schema[column]);
+  for (const AggregateCall& call : node.aggregates)
+    schema.push_back({fmt::format("$f{}", schema.size()), call.result_type});
+  return schema;
+}
+
+// Returns the output of the operator: the keys and the aggregates.
+PlannedStream CreateGroupAggregate(const AggregateRelation& aggregate, const PlannedStream& input,
+                                   SqlLocation location) {
+  if (aggregate.has_ttl_hint) throw PlanError(location, "an aggregation without a window takes no STATE_TTL hint");
+  GroupAggregateNode node;
+  const ExpressionSet columns = LowerAggregate(aggregate.keys, aggregate.terms, node);
+  const LogicalNodePtr source = MakeCalc(input.node, nullptr, columns.expressions(), {}, location);
+  Schema schema = MakeAggregateSchema(node, *source);
+  std::vector<ColumnTraits> traits(schema.size());
+  return {std::make_shared<LogicalNode>(LogicalNode{std::move(node), {source}, std::move(schema), location}),
+          std::move(traits)};
+}
+
 // Returns the output of the operator: the keys, the aggregates and the window columns.
 PlannedStream CreateAggregateOperator(const AggregateRelation& aggregate, const Expressions& keys,
                                       const PlannedStream& input, SqlLocation location) {
   WindowAggregateNode node;
-  ExpressionSet columns;
-  for (const ExpressionPtr& key : keys) node.key_columns.push_back(columns.FindOrAdd(key));
-  for (const AggregateTerm& term : aggregate.terms) node.aggregates.push_back(LowerAggregateTerm(term, columns));
+  ExpressionSet columns = LowerAggregate(keys, aggregate.terms, node);
   const LogicalNodePtr source = ConnectWindow(aggregate, input, std::move(columns), node, location);
   for (const AggregateTerm& term : aggregate.terms) ValidateTerm(term, node);
 
-  Schema schema;
+  Schema schema = MakeAggregateSchema(node, *source);
   std::vector<ColumnTraits> traits;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    schema.push_back(source->schema[node.key_columns[i]]);
-    traits.push_back({.session_key_index = input.GetTraits(*keys[i]).session_key_index});
-  }
-  for (const AggregateCall& call : node.aggregates)
-    schema.push_back({fmt::format("$f{}", schema.size()), call.result_type});
+  for (const ExpressionPtr& key : keys)
+    traits.push_back({.session_key_index = input.GetTraits(*key).session_key_index});
   traits.resize(schema.size());
   const TypeKind time_kind = aggregate.legacy_time ? aggregate.legacy_time->type.kind : input.window->time_kind;
   std::ranges::copy(MakeWindowColumns(time_kind), std::back_inserter(schema));
@@ -182,12 +205,14 @@ bool DependsOnSlicing(const AggregateRelation& aggregate, const WindowSpec& wind
 }
 
 PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location) {
+  const bool is_updating = !aggregate.legacy_time && !input.MayHaveWindowBounds(aggregate.keys);
   const auto get_role = [&](const ExpressionPtr& key) {
-    return aggregate.legacy_time ? WindowRole::kNone : input.GetTraits(*key).window_role;
+    return aggregate.legacy_time || is_updating ? WindowRole::kNone : input.GetTraits(*key).window_role;
   };
   Expressions plain_keys = aggregate.keys;
   std::erase_if(plain_keys, [&](const ExpressionPtr& key) { return get_role(key) != WindowRole::kNone; });
-  PlannedStream stream = CreateAggregateOperator(aggregate, plain_keys, input, location);
+  PlannedStream stream = is_updating ? CreateGroupAggregate(aggregate, input, location)
+                                     : CreateAggregateOperator(aggregate, plain_keys, input, location);
   Expressions columns = MakeReferences(*stream.node);
   for (size_t index = 0; index < aggregate.terms.size(); ++index) {
     ExpressionPtr& result = columns[plain_keys.size() + index];

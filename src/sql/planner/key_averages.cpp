@@ -13,9 +13,8 @@ namespace {
 using ColumnReplacements = std::map<int, ExpressionPtr>;
 
 // With `feeds_state`, each replacement has the value of its column or fails.
-ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
+ColumnReplacements ListKeyAverages(const auto* aggregate, const LogicalNode& node, bool feeds_state) {
   ColumnReplacements replacements;
-  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
   if (aggregate == nullptr) return replacements;
   const std::vector<int>& keys = aggregate->key_columns;
   const Expressions columns = MakeReferences(node);
@@ -30,6 +29,12 @@ ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
                                : MakeAgreementCheck({average, key}, CheckKind::kWrappedKeyAverage);
   }
   return replacements;
+}
+
+ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
+  if (const auto* aggregate = std::get_if<GroupAggregateNode>(&node.operation))
+    return ListKeyAverages(aggregate, node, feeds_state);
+  return ListKeyAverages(std::get_if<WindowAggregateNode>(&node.operation), node, feeds_state);
 }
 
 // Whether `value` being NULL depends only on which columns are NULL, and not on their values.

@@ -8,9 +8,10 @@
 #include "plan/fire_time_order.h"
 #include "plan/plan_verification.h"
 #include "plan/result_bounds.h"
-#include "sql/binder/upsert_sink.h"
 #include "sql/planner/calc.h"
+#include "sql/planner/result_key.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/sink_key.h"
 #include "sql/refusals/refusal_rules.h"
 #include "sql/relation/relation_verification.h"
 #include "sql/relation/undeclared_nulls.h"
@@ -138,7 +139,7 @@ void CreateRoots(QueryState& state) {
 }
 
 void SelectOrderedKeyColumns(QueryState& state) {
-  state.query.ordered_key_columns = ValidateUpsertKey(state.sink, *state.query.root, state.window_identities);
+  state.query.ordered_key_columns = ValidateSinkKey(state.sink, state.query.root, state.window_identities);
 }
 
 void EnforceSinkNotNull(QueryState& state) {
@@ -175,11 +176,12 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"ReduceAggregates", ReduceQueryAggregates},
     {"PruneColumnsAfterReduction", PruneUnusedColumns<PruningPhase::kAfterReduction>},
     {"CreateOperators", CreateRoots},
-    {"ValidateUpsertKey", SelectOrderedKeyColumns},
+    {"ValidateSinkKey", SelectOrderedKeyColumns},
     {"RefuseMixedTimestampRanges", ValidateRoot<RefuseMixedTimestampRanges>},
     {"RefuseUndeclaredNulls",
      [](QueryState& state) { RefuseUndeclaredNulls(*state.query.root, state.input.cast_columns); }},
     {"EnforceNotNull", EnforceSinkNotNull},
+    {"RefuseDeletingFilter", [](QueryState& state) { RefuseDeletingFilter(state.query.root); }},
     {"SelectStringOrder", RewriteBothRoots<SelectStringOrder>},
     {"PushFieldAccess", RewriteBothRoots<PushFieldAccess>},
     {"RefuseRemovableRelations", [](QueryState& state) { RefuseRemovableRelations(state.relation); }},

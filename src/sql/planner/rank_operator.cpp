@@ -11,8 +11,19 @@ void ValidateRange(const RankRelation& rank, SqlLocation location) {
   if (rank.last_rank < rank.first_rank) throw PlanError(location, "no ROW_NUMBER satisfies the filter on it");
 }
 
-WindowTopNNode MakeTopN(const RankRelation& rank, ExpressionSet& columns, SqlLocation location) {
-  WindowTopNNode node{.first_rank = rank.first_rank, .last_rank = rank.last_rank};
+void ValidateUpdatingRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location) {
+  if (input.MayHaveWindowBounds(rank.keys)) {
+    throw PlanError(location,
+                    "Flink's optimizer decides whether this ROW_NUMBER would update its results; partition it by "
+                    "window_start and window_end, unchanged");
+  }
+  if (rank.hinted_ttl_ms.value_or(0) != 0)
+    throw PlanError(location, "a ROW_NUMBER that updates its results takes no STATE_TTL hint");
+}
+
+template <typename Node>
+Node MakeTopN(const RankRelation& rank, ExpressionSet& columns, SqlLocation location) {
+  Node node{.first_rank = rank.first_rank, .last_rank = rank.last_rank};
   for (const RankKey& key : rank.order) {
     const DataType& type = key.expression->type;
     if (type.IsNested()) throw PlanError(location, "ROW_NUMBER cannot sort by {}", type.ToString());
@@ -45,12 +56,8 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   const RankKey& first_key = rank.order[0];
   const bool sorts_by_event_time = rank.order.size() == 1 && input.GetTraits(*first_key.expression).is_event_time;
   const bool deduplicates = rank.last_rank == 1 && sorts_by_event_time;
-  if (!has_window && (!deduplicates || first_key.is_descending)) {
-    throw PlanError(
-        location,
-        "this ROW_NUMBER would update its results; partition it by window_start and window_end, or keep only "
-        "the first row by ascending event time");
-  }
+  const bool is_updating = !has_window && (!deduplicates || first_key.is_descending);
+  if (is_updating) ValidateUpdatingRank(rank, input, location);
 
   ExpressionSet columns = MakeColumnSet(input);
   std::vector<int> key_columns;
@@ -60,12 +67,17 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   }
   LogicalNode node{.location = location};
   const int time_column = first_key.expression->column_index;
-  if (!has_window) {
+  if (is_updating) {
+    auto top = MakeTopN<TopNNode>(rank, columns, location);
+    top.key_columns = std::move(key_columns);
+    top.keeps_last = deduplicates;
+    node.operation = std::move(top);
+  } else if (!has_window) {
     node.operation = DeduplicateNode{std::move(key_columns), time_column, rank.hinted_ttl_ms};
   } else if (const AttachedWindow window{input.window->spec, start->column_index, end->column_index}; deduplicates) {
     node.operation = WindowDeduplicateNode{window, std::move(key_columns), time_column, first_key.is_descending};
   } else {
-    WindowTopNNode top = MakeTopN(rank, columns, location);
+    auto top = MakeTopN<WindowTopNNode>(rank, columns, location);
     top.window = window;
     top.sorts_by_event_time = sorts_by_event_time;
     top.key_columns = std::move(key_columns);
@@ -76,7 +88,7 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   node.inputs = {stream.node};
   node.schema = stream.node->schema;
   const DataType rank_type{TypeKind::kBigInt};
-  if (!deduplicates) node.schema.push_back({"row_number", rank_type});
+  if (!deduplicates || is_updating) node.schema.push_back({"row_number", rank_type});
   stream.traits.resize(node.schema.size());
   stream.node = std::make_shared<LogicalNode>(std::move(node));
   if (!has_window) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/updating_results.h"
 #include "sql/planner/rewrites.h"
 #include "sql/relation/condition_normalization.h"
 #include "sql/relation/undeclared_nulls.h"
@@ -26,6 +27,11 @@ bool ReadsOnlyTables(const LogicalNodePtr& node) {
          std::ranges::all_of(node->inputs, ReadsOnlyTables);
 }
 
+bool ContainsWindowFunction(const LogicalNodePtr& node) {
+  const WindowSpec* window = FindWindowSpec(*node);
+  return (window != nullptr && !window->is_legacy) || std::ranges::any_of(node->inputs, ContainsWindowFunction);
+}
+
 // Whether Flink simplifies `conjuncts` over `input` to an equality of `column` with a constant.
 bool AdmitsOneValue(const Expressions& conjuncts, const Relation& input, int column) {
   const auto fixes_column = [&](const Expression& term) { return FindFixedColumn(term) == column; };
@@ -46,6 +52,20 @@ class StreamBuilder {
  public:
   explicit StreamBuilder(const Relation& relation) : relation_(relation) {
     for (const RelationPtr& input : relation.inputs) inputs_.push_back(CreateStream(*input));
+    if (std::holds_alternative<ProjectRelation>(relation.operation) ||
+        std::holds_alternative<FilterRelation>(relation.operation)) {
+      return;
+    }
+    for (const PlannedStream& input : inputs_) {
+      if (!HasUpdatingResult(*input.node)) continue;
+      if (std::holds_alternative<UnionRelation>(relation.operation)) {
+        RefuseUpdatingResult(*input.node, "A UNION ALL or several grouping sets have no unique key",
+                             "write each part with an INSERT of its own");
+      }
+      RefuseUpdatingResult(
+          *input.node, fmt::format("The operator of line {} would have to consume retractions", relation.location.line),
+          "make it the last operator of its query");
+    }
   }
 
   PlannedStream operator()(const ScanRelation& scan) const {
@@ -175,6 +195,17 @@ ExpressionPtr PlannedStream::FindRole(const Expressions& expressions, WindowRole
   return found == expressions.end() ? nullptr : *found;
 }
 
+bool PlannedStream::MayHaveWindowBounds(const Expressions& keys) const {
+  const CalcView calc = ViewAsCalc(node);
+  const auto may_be_bound = [&](const ExpressionPtr& key) {
+    const bool is_computed = !IsColumn(*key) || !IsColumn(*calc.projections[key->column_index]);
+    const WindowRole role = GetTraits(*key).window_role;
+    return role == WindowRole::kStart || role == WindowRole::kEnd ||
+           ((is_computed || !window) && key->type == DataType{TypeKind::kTimestamp, 3});
+  };
+  return ContainsWindowFunction(node) && std::ranges::count_if(keys, may_be_bound) >= 2;
+}
+
 void PlannedStream::RequireEventTime(const Expression& expression, std::string_view user, SqlLocation location) const {
   if (GetTraits(expression).is_event_time) return;
   throw PlanError(
@@ -189,6 +220,18 @@ void PlannedStream::RequireVariableBounds(const Expressions& keys, std::string_v
                   "a condition equates a window bound of this {} with a constant, so Flink would run it without a "
                   "window; select the window with >= and <",
                   user);
+}
+
+void RefuseUpdatingResult(const LogicalNode& root, std::string_view reason, std::string_view alternative) {
+  const LogicalNode& node = SkipCalcs(root);
+  throw PlanError(
+      node.location, "{}. {}; to keep the updates, {}",
+      std::holds_alternative<TopNNode>(node.operation)
+          ? "this ROW_NUMBER would update its results; partition it by window_start and window_end, or keep only the "
+            "first row by ascending event time"
+          : "this aggregation would update its results; group by both window_start and window_end of a window table "
+            "function",
+      reason, alternative);
 }
 
 std::vector<ColumnTraits> MakeWindowTraits() {

@@ -7,7 +7,7 @@
 #include "sql/planner/calc.h"
 
 // What CreateOperators knows about the rows of an operator, and the choice of the stateful operators.
-// Every function throws PlanError if no operator computes its relation by only appending rows.
+// Every function throws PlanError if no operator computes its relation.
 namespace lockstep {
 
 enum class WindowRole { kNone, kStart, kEnd, kTime };
@@ -46,10 +46,16 @@ struct PlannedStream {
   }
   // Returns the first of `expressions` that has `role`, or nullptr.
   ExpressionPtr FindRole(const Expressions& expressions, WindowRole role) const;
+  // Whether `keys` have both bounds of a window, or values that Flink's optimizer may recognize as those.
+  bool MayHaveWindowBounds(const Expressions& keys) const;
+
   void RequireEventTime(const Expression& expression, std::string_view user, SqlLocation location) const;
   // Flink removes a constant from `keys`, and then recognizes no window.
   void RequireVariableBounds(const Expressions& keys, std::string_view user, SqlLocation location) const;
 };
+
+// Throws PlanError for the updating result of `root`. `alternative` says how it could keep its updates.
+[[noreturn]] void RefuseUpdatingResult(const LogicalNode& root, std::string_view reason, std::string_view alternative);
 
 // The traits of window_start, window_end and window_time.
 std::vector<ColumnTraits> MakeWindowTraits();

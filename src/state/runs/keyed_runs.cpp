@@ -144,7 +144,7 @@ size_t KeyedRuns::MergeNextSegment(size_t tier_index) {
   bool is_full = false;
   const RunEntry* entry = cursor.ReadEntry();
   for (uint64_t hash = 0; entry != nullptr && (!is_full || entry->hash == hash); entry = cursor.ReadEntry()) {
-    if (entry->expiry_time > clock_) writer.AddEntry(*entry);
+    if (entry->expiry_time > clock_ && (kind_ == Kind::kAppend || !cursor.IsEntryReplaced())) writer.AddEntry(*entry);
     hash = entry->hash;
     is_full |= writer.IsSegmentNearlyFull();
     ++entry_count;

@@ -21,7 +21,13 @@ namespace lockstep {
 // Invariant: among entries with one hash, those of a higher tier, or of an earlier run in a tier, were added earlier.
 class KeyedRuns {
  public:
-  explicit KeyedRuns(std::shared_ptr<PageAllocator> pages) : pages_(std::move(pages)) {}
+  enum class Kind : uint8_t {
+    kAppend,
+    kReplace,  // Only the last entry of a key and time counts, so merges may drop the others. No entry expires.
+  };
+
+  explicit KeyedRuns(std::shared_ptr<PageAllocator> pages, Kind kind = Kind::kAppend)
+      : pages_(std::move(pages)), kind_(kind) {}
 
   bool IsEmpty() const { return size_.byte_count == 0; }
   const RunsSize& size() const { return size_; }
@@ -69,6 +75,7 @@ class KeyedRuns {
   void AddToTotals(const RunSlice& slice);
 
   std::shared_ptr<PageAllocator> pages_;
+  Kind kind_;
   std::vector<Tier> tiers_;
   int64_t clock_ = kMinWatermark;
   int64_t merge_credit_ = 0;  // In entries.

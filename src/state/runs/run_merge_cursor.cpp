@@ -31,6 +31,15 @@ bool RunMergeCursor::SeekEntry(Input& input, uint64_t hash, int64_t time) const 
   return false;
 }
 
+bool RunMergeCursor::IsEntryReplaced() const {
+  for (ptrdiff_t index = last_index_ + 1; index < std::ssize(orders_); ++index) {
+    if (orders_[index] == orders_[last_index_] &&
+        inputs_[index]->cursor.entry().key == inputs_[last_index_]->cursor.entry().key)
+      return true;
+  }
+  return false;
+}
+
 const RunEntry* RunMergeCursor::ReadEntry() {
   if (const ptrdiff_t index = std::exchange(last_index_, -1); index >= 0) {
     Input& input = *inputs_[index];

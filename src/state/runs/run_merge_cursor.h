@@ -33,6 +33,9 @@ class RunMergeCursor {
   // Returns nullptr at the end. The entry is valid until the next call.
   const RunEntry* ReadEntry();
 
+  // Whether a later run has an entry with the key and the time of the last result. A hash collision can hide one.
+  bool IsEntryReplaced() const;
+
  private:
   struct Input {
     Input(size_t max_read_size, std::span<const RunSlice> slices) : cursor(max_read_size), slices(slices) {}

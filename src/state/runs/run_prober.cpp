@@ -11,6 +11,13 @@ constexpr size_t kMaxPendingReadCount = 512;
 
 }  // namespace
 
+std::vector<RunProbe> CreateProbes(const EntryBuffer& keys) {
+  std::vector<RunProbe> probes;
+  probes.reserve(keys.size());
+  keys.VisitEntries([&](const RunEntry& entry) { probes.push_back({entry.hash, entry.key}); });
+  return probes;
+}
+
 RunProber::RunProber(std::span<const RunProbe> probes, const PageAllocator& pages, MatchVisitor visit)
     : probes_(probes),
       pages_(pages),

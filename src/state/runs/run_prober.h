@@ -20,6 +20,9 @@ struct RunProbe {
   int64_t clock = kMinWatermark;
 };
 
+// Returns a probe without bounds for the key of each of `keys`.
+std::vector<RunProbe> CreateProbes(const EntryBuffer& keys);
+
 inline bool CanMatch(const RunProbe& probe, const SegmentInfo& info) {
   return std::max(probe.min_time, info.min_time) <= std::min(probe.max_time, info.max_time) &&
          probe.clock < info.max_expiry_time;

@@ -21,6 +21,8 @@ class RunQueue {
   // A lower bound of the entries' times, or kMaxWatermark if the queue is empty.
   int64_t GetNextTime() const { return IsEmpty() ? kMaxWatermark : slices_.begin()->first.first; }
 
+  bool HasDueEntries(int64_t max_time) const { return !IsEmpty() && GetNextTime() <= max_time; }
+
   // It reorders `entries`.
   void AddRun(EntryBuffer& entries);
 

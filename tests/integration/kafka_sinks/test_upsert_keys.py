@@ -34,7 +34,7 @@ def test_the_start_of_a_cumulate_period_is_no_key(kafka, tmp_path, query):
     ):
         write_upsert_job(tmp_path, kafka, topics, key_columns, query.format(step, step))
         assert ("Order the windows" in run_lockstep(tmp_path, "explain", "job.sql").stdout) == needs_operator
-    write_upsert_job(tmp_path, kafka, topics, "k", query.format(1, 1))
+    write_upsert_job(tmp_path, kafka, topics, "n" if query == TOTALS else "k", query.format(1, 1))
     assert "PRIMARY KEY" in run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
 
 
@@ -47,6 +47,15 @@ def test_a_change_of_the_key_keeps_the_open_windows(kafka, driver, tmp_path):
             job.wait_until(lambda count=seconds[-1] // 10: len(driver.consume(topics[1])) == count, "a window")
             job.stop()
     assert [json.loads(message.value)["n"] for message in driver.consume(topics[1])] == [2, 3]
+
+
+def test_a_business_key_gets_its_windows_in_order(kafka, driver, tmp_path):
+    topics = (create_topic(driver), create_topic(driver, 3))
+    produce_seconds(driver, topics[0], range(20), 100)
+    write_upsert_job(tmp_path, kafka, topics, "k", TOTALS.format(1), BOUNDED)
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--batch-size", 50, "--checkpoint-interval", "10ms")
+    assert consume_totals(driver, topics[1]) == [list(range(1, 11)) * 2] * 100
+    run_lockstep(tmp_path, "verify", "job.sql")
 
 
 def test_a_key_of_a_cumulate_period_ends_with_the_last_total(kafka, driver, tmp_path):

@@ -44,6 +44,15 @@ def test_reference_matches_flink(tmp_path):
     assert counts["jobs that emit rows"] >= 45
 
 
+@pytest.mark.parametrize(
+    ("link", "job_count", "worker_count"), [("native", 50, 2), ("simulation", 20, 2), ("flink", 15, 1)]
+)
+def test_updating_queries_leave_equal_tables(request, tmp_path, link, job_count, worker_count):
+    if link == "flink":
+        request.getfixturevalue("require_micromamba")
+    assert run_fuzzer(link, job_count, worker_count, tmp_path, "--updates")["jobs that emit rows"] >= 0.7 * job_count
+
+
 def test_chains_match_the_reference(tmp_path):
     counts = run_fuzzer("native", 100, 2, tmp_path, "--chains")
     assert counts["jobs that emit rows"] >= 95

@@ -97,19 +97,32 @@ class KafkaCommitter final : public SinkCommitter {
   mutable std::optional<CompletenessWriter> completeness_writer_;  // Guarded by `mutex_`.
 };
 
-}  // namespace
+// `attributes` are those of FormatMessageAttributes.
+std::string ExtractMessageKey(std::string_view /*value*/, std::string_view attributes) {
+  const size_t begin = attributes.find('\'') + 1;
+  size_t end = begin;
+  while (end < attributes.size() && attributes[end] != '\'') end += attributes[end] == '\\' ? 2 : 1;
+  return std::string(attributes.substr(begin, end - begin));
+}
 
-std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context) {
+std::shared_ptr<const Sink> CreateTopicSink(const ConnectorContext& context, bool upserts_rows) {
   const auto options = std::make_shared<const KafkaSinkOptions>(ReadSinkOptions(context));
   const MessageLayout layout = ReadMessageLayout(context.options);
   CheckWritableMetadata(*context.table);
   return std::make_shared<Sink>(
       SinkProperties{.partitioner = options->partitioner,
                      .stores_attributes = true,
+                     .extract_primary_key = upserts_rows ? &ExtractMessageKey : nullptr,
                      .server_monitor = options->connection_context},
       [table = context.table, layout] { return CreateMessageEncoder(table, layout); },
       std::make_shared<KafkaCommitter>(options, layout.key.format != nullptr),
       CreateKafkaSinkReader(context.table, options));
+}
+
+}  // namespace
+
+std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context) {
+  return CreateTopicSink(context, /*upserts_rows=*/false);
 }
 
 std::shared_ptr<const Sink> CreateUpsertKafkaSink(const ConnectorContext& context) {
@@ -117,7 +130,7 @@ std::shared_ptr<const Sink> CreateUpsertKafkaSink(const ConnectorContext& contex
   // Flink's buffer only drops messages that a later one replaces.
   context.options.GetInteger("sink.buffer-flush.max-rows", 0);
   context.options.GetDurationMs("sink.buffer-flush.interval", 0);
-  return CreateKafkaSink(context);
+  return CreateTopicSink(context, /*upserts_rows=*/true);
 }
 
 }  // namespace lockstep

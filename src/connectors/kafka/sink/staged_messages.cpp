@@ -7,6 +7,7 @@
 
 #include "connectors/kafka/metadata_columns.h"
 #include "connectors/kafka/protocol/record_batch.h"
+#include "connectors/tombstone_attribute.h"
 
 namespace lockstep {
 namespace {
@@ -133,7 +134,7 @@ std::string FormatMessageAttributes(std::string_view key, std::string_view value
   const auto quote_bytes = [](std::string_view bytes) {
     return bytes.data() == nullptr ? "null" : fmt::format("'{}'", absl::CEscape({bytes.data(), bytes.size()}));
   };
-  std::string text = value.data() == nullptr ? " value=null" : "";
+  std::string text(value.data() == nullptr ? kTombstoneAttribute : "");
   if (key.data() != nullptr) text += " key=" + quote_bytes(key);
   if (headers.empty()) return text;
   std::multiset<std::string> header_texts;

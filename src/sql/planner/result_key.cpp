@@ -1,0 +1,200 @@
+#include "sql/planner/result_key.h"
+
+#include <numeric>
+
+#include "expression/row_evaluator.h"
+#include "plan/fingerprint.h"
+#include "plan/updating_results.h"
+#include "sql/planner/calc.h"
+
+namespace lockstep {
+namespace {
+
+bool IsInjectiveCast(const DataType& source, const DataType& target) {
+  constexpr int kMaxIntegerDigits = 19;
+  const int target_digits = target.precision - target.scale;
+  if (target.kind == TypeKind::kString) {
+    return source.IsInteger() || source.kind == TypeKind::kDecimal || source.kind == TypeKind::kDate ||
+           source.kind == TypeKind::kBoolean || source.kind == TypeKind::kString;
+  }
+  if (source.IsInteger()) {
+    return target.IsInteger() ? source.kind <= target.kind
+                              : target.kind == TypeKind::kDecimal && target_digits >= kMaxIntegerDigits;
+  }
+  return source.kind == target.kind && !source.IsNested() && source.scale <= target.scale &&
+         source.precision - source.scale <= target_digits;
+}
+
+// Whether different values of its first argument give different values of `value`.
+bool PreservesArgument(const Expression& value) {
+  return value.function_name == "$ENFORCE_NOT_NULL" ||
+         (value.function_name == "CAST" && IsInjectiveCast(value.arguments.front()->type, value.type));
+}
+
+// Returns the output columns that identify a row of `node`, within its window if it has one.
+std::optional<std::vector<int>> FindUniqueKey(const LogicalNode& node) {
+  return std::visit(
+      [&]<typename Operation>(const Operation& operation) -> std::optional<std::vector<int>> {
+        if constexpr (std::is_same_v<Operation, GroupAggregateNode> || std::is_same_v<Operation, WindowAggregateNode>) {
+          std::vector<int> columns(operation.key_columns.size());
+          std::iota(columns.begin(), columns.end(), 0);
+          return columns;
+        } else if constexpr (requires { operation.last_rank; }) {
+          std::vector<int> columns = operation.key_columns;
+          if (std::max<int64_t>(operation.first_rank, 1) != operation.last_rank)
+            columns.push_back(static_cast<int>(node.schema.size()) - 1);
+          return columns;
+        } else if constexpr (std::is_same_v<Operation, WindowDeduplicateNode>) {
+          return operation.key_columns;
+        } else {
+          return std::nullopt;
+        }
+      },
+      node.operation);
+}
+
+// Recognizes the columns of a node's unique key in expressions over its output. A ranking outputs its input, so a
+// computed partition key can also be computed again from that.
+class KeyMatcher {
+ public:
+  KeyMatcher(const LogicalNode& node, const std::vector<int>& key) {
+    if (!std::holds_alternative<GroupAggregateNode>(node.operation) &&
+        !std::holds_alternative<WindowAggregateNode>(node.operation)) {
+      for (const ExpressionPtr& value : ViewAsCalc(node.inputs.front()).projections)
+        column_fingerprints_.push_back(ComputeFingerprint(*value));
+    }
+    while (column_fingerprints_.size() < node.schema.size())
+      column_fingerprints_.push_back(fmt::format("output {}", column_fingerprints_.size()));
+    for (const int column : key) key_columns_[column_fingerprints_[column]] = column;
+    if (std::holds_alternative<TopNNode>(node.operation)) rank_column_ = static_cast<int>(node.schema.size()) - 1;
+  }
+
+  // Returns a column of the key that `values` do not determine.
+  std::optional<int> FindMissingColumn(const Expressions& values) const {
+    std::map<std::string, int> missing_columns = key_columns_;
+    for (const ExpressionPtr& value : values) {
+      const Expression* part = value.get();
+      while (missing_columns.erase(ComputeFingerprint(*part, column_fingerprints_)) == 0 && PreservesArgument(*part))
+        part = part->arguments.front().get();
+    }
+    return missing_columns.empty() ? std::nullopt : std::optional(missing_columns.begin()->second);
+  }
+
+  bool DependsOnlyOnKey(const ExpressionPtr& value) const {
+    if (key_columns_.contains(ComputeFingerprint(*value, column_fingerprints_))) return true;
+    if (IsColumn(*value)) return value->column_index == rank_column_;
+    return std::ranges::all_of(value->arguments, std::bind_front(&KeyMatcher::DependsOnlyOnKey, this));
+  }
+
+ private:
+  std::vector<std::string> column_fingerprints_;
+  std::map<std::string, int> key_columns_;  // By fingerprint.
+  int rank_column_ = -1;
+};
+
+Expressions SelectOutputs(const CalcView& calc, const std::set<int>& columns) {
+  Expressions outputs;
+  for (const int column : columns) outputs.push_back(calc.projections.at(column));
+  return outputs;
+}
+
+// Returns the call whose result `value` is, or nullptr.
+const AggregateCall* FindAggregateCall(const LogicalNode& node, const Expression& value) {
+  const auto* aggregate = std::get_if<GroupAggregateNode>(&node.operation);
+  if (aggregate == nullptr || !IsColumn(value) || value.column_index < std::ssize(aggregate->key_columns))
+    return nullptr;
+  return &aggregate->aggregates.at(value.column_index - aggregate->key_columns.size());
+}
+
+// Whether `condition` over a row of `node` stays TRUE through all changes of that row, once it is.
+bool StaysTrue(const ExpressionPtr& condition, const LogicalNode& node, const KeyMatcher& key) {
+  if (key.DependsOnlyOnKey(condition)) return true;
+  const std::string& name = condition->function_name;
+  const Expressions& operands = condition->arguments;
+  if (name == "AND" || name == "OR")
+    return std::ranges::all_of(operands, [&](const ExpressionPtr& operand) { return StaysTrue(operand, node, key); });
+  if (name == "IS NOT NULL") {
+    const AggregateCall* call = FindAggregateCall(node, *operands[0]);
+    return call != nullptr && call->result_type.kind != TypeKind::kDecimal;  // An overflow is NULL.
+  }
+  if (name != ">" && name != ">=" && name != "<" && name != "<=") return false;
+  const auto moves_only_by = [&](const ExpressionPtr& value, const std::set<AggregateFunction>& functions) {
+    const AggregateCall* call = FindAggregateCall(node, *value);
+    return call != nullptr ? functions.contains(call->function) : key.DependsOnlyOnKey(value);
+  };
+  const size_t greater_index = name.starts_with('>') ? 0 : 1;
+  return moves_only_by(operands[greater_index], {AggregateFunction::kCount, AggregateFunction::kMax}) &&
+         moves_only_by(operands[1 - greater_index], {AggregateFunction::kMin});
+}
+
+std::optional<Value> FindConstantOutput(const Query& query, int column) {
+  ExpressionPtr value = ViewAsCalc(query.unfiltered_root).projections.at(column);
+  if (value->function_name == "$ENFORCE_NOT_NULL") value = ExpressionPtr(value->arguments.front());
+  if (!IsLiteral(PreservesArgument(*value) ? *value->arguments.front() : *value)) return std::nullopt;
+  return CompileRowEvaluator(value)({});
+}
+
+}  // namespace
+
+bool IsUniqueInWindow(const LogicalNodePtr& root, const std::set<int>& key_columns) {
+  const CalcView calc = ViewAsCalc(root);
+  const std::optional<std::vector<int>> key = FindUniqueKey(*calc.input);
+  return key && !IsUpdatingNode(*calc.input) &&
+         !KeyMatcher(*calc.input, *key).FindMissingColumn(SelectOutputs(calc, key_columns));
+}
+
+void ValidateUpdatingKey(const LogicalNodePtr& root, const std::set<int>& key_columns, const std::string& sink_name) {
+  const CalcView calc = ViewAsCalc(root);
+  const LogicalNode& node = *calc.input;
+  const KeyMatcher key(node, FindUniqueKey(node).value());
+  const char* expected_key = std::holds_alternative<GroupAggregateNode>(node.operation)
+                                 ? "the GROUP BY columns"
+                                 : "the PARTITION BY columns, and the ROW_NUMBER if it can have several values";
+  if (const std::optional<int> column = key.FindMissingColumn(SelectOutputs(calc, key_columns))) {
+    throw PlanError(node.location,
+                    "the PRIMARY KEY of table '{}' does not determine '{}' of this updating result, so different rows "
+                    "could replace each other; make it {}, unchanged",
+                    sink_name, node.schema[*column].name, expected_key);
+  }
+  for (const int column : key_columns) {
+    if (key.DependsOnlyOnKey(calc.projections.at(column))) continue;
+    throw PlanError(node.location,
+                    "an update of this result can change '{}' in the PRIMARY KEY of table '{}', and would have to "
+                    "retract the earlier row; make that key {}",
+                    root->schema[column].name, sink_name, expected_key);
+  }
+}
+
+void RefuseDeletingFilter(const LogicalNodePtr& root) {
+  const CalcView calc = ViewAsCalc(root);
+  const LogicalNode& node = *calc.input;
+  if (!calc.filter || !IsUpdatingNode(node)) return;
+  if (StaysTrue(calc.filter, node, KeyMatcher(node, FindUniqueKey(node).value()))) return;
+  throw PlanError(node.location,
+                  "a condition on this updating result can become false for a row that was written, which would have "
+                  "to be retracted; select the condition as a column. A condition can test the key, a lower bound of "
+                  "COUNT or MAX, or an upper bound of MIN");
+}
+
+void RefuseSharedUpdatingKeys(const std::vector<Query>& queries) {
+  for (const Query& query : queries) {
+    if (!query.NeedsOrderedPublication() || !HasUpdatingResult(*query.root)) continue;
+    for (const Query& other : queries) {
+      const auto has_different_literals = [&](int column) {
+        const std::optional<Value> value = FindConstantOutput(query, column);
+        const std::optional<Value> other_value = FindConstantOutput(other, column);
+        return value && other_value && CompareKeys(*value, *other_value) != 0;
+      };
+      if (&other == &query || other.sink != query.sink ||
+          std::ranges::any_of(query.ordered_key_columns, has_different_literals)) {
+        continue;
+      }
+      throw PlanError(other.location,
+                      "this query and the updating query of line {} could replace each other's rows in table '{}'; "
+                      "give each its own table, or its own constant in a column of the PRIMARY KEY",
+                      query.location.line, query.sink->name);
+    }
+  }
+}
+
+}  // namespace lockstep

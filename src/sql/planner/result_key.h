@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "plan/logical_plan.h"
+
+// Relates the PRIMARY KEY of a sink to the unique key of a query's last operator. `key_columns` are outputs of `root`.
+namespace lockstep {
+
+// Whether the last operator has windows, and outputs at most one row for each window and value of `key_columns`.
+bool IsUniqueInWindow(const LogicalNodePtr& root, const std::set<int>& key_columns);
+
+// For an updating result. Throws PlanError unless `key_columns` identify each row, and stay the same when it changes.
+void ValidateUpdatingKey(const LogicalNodePtr& root, const std::set<int>& key_columns, const std::string& sink_name);
+
+// Throws PlanError if the filter of an updating result can reject a row that it has accepted before a change.
+void RefuseDeletingFilter(const LogicalNodePtr& root);
+
+// Throws PlanError if another query can write a key of a query with an updating result.
+void RefuseSharedUpdatingKeys(const std::vector<Query>& queries);
+
+}  // namespace lockstep

@@ -1,0 +1,69 @@
+"""The planner accepts an updating result only if upserts by the sink's key can express it."""
+
+import pytest
+from lockstep_command import REFUSED_STATUS, run_lockstep
+
+JOB = """
+CREATE TABLE bid (k INT, v BIGINT, t TIMESTAMP(3), WATERMARK FOR t AS t)
+WITH ('connector' = 'filesystem', 'path' = 'input', 'format' = 'json');
+CREATE TABLE results (a BIGINT, b BIGINT, c BIGINT{key}) WITH ('connector' = '{connector}', 'topic' = 'results',
+  'properties.bootstrap.servers' = 'unused.invalid:9092', {key_format} 'value.format' = 'json');
+CREATE VIEW totals AS SELECT k, COUNT(*) AS n, SUM(v) AS s FROM bid GROUP BY k;
+CREATE VIEW ranked AS SELECT k, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v DESC) AS r, v FROM bid;
+CREATE VIEW windowed AS SELECT * FROM TUMBLE(TABLE bid, DESCRIPTOR(t), INTERVAL '1' SECOND);
+INSERT INTO results {query};
+"""
+WINDOW_COUNTS = "SELECT k, v, COUNT(*) FROM windowed GROUP BY k, v, window_start, window_end"
+
+
+def explain_query(directory, key, query, expected_status=0, settings=""):
+    options = {"key": f", PRIMARY KEY ({key}) NOT ENFORCED", "key_format": "'key.format' = 'json',"}
+    options = options | {"connector": "upsert-kafka"} if key else {"key": "", "key_format": "", "connector": "kafka"}
+    (directory / "job.sql").write_text(settings + JOB.format(query=query, **options))
+    return run_lockstep(directory, "explain", "job.sql", expected_status=expected_status)
+
+
+@pytest.mark.parametrize(
+    ("key", "query", "operator"),
+    [
+        ("a", "SELECT * FROM totals WHERE n > 3 OR k = 1", "GroupAggregate"),
+        ("a, b", "SELECT k, k + 1, s FROM totals", "GroupAggregate"),
+        ("a, b", "SELECT k, 1, n FROM totals; INSERT INTO results SELECT k, 2, s FROM totals", "GroupAggregate"),
+        ("a, b", "SELECT * FROM ranked WHERE r <= 3", "TopN"),
+        ("a", "SELECT * FROM ranked WHERE r = 1", "TopN"),
+        ("a, b", WINDOW_COUNTS, "WindowAggregate"),
+    ],
+)
+def test_a_unique_key_is_accepted(tmp_path, key, query, operator):
+    assert operator in explain_query(tmp_path, key, query).stdout
+
+
+@pytest.mark.parametrize(
+    ("key", "query", "reason"),
+    [
+        ("", "SELECT * FROM totals", "Table 'results' only appends rows"),
+        ("", "SELECT * FROM ranked WHERE r = 1", "Table 'results' only appends rows"),
+        ("b", "SELECT * FROM totals", "does not determine 'k'"),
+        ("a", "SELECT k / 2, n, s FROM totals", "does not determine 'k'"),
+        ("a", "SELECT * FROM ranked WHERE r <= 3", "does not determine 'row_number'"),
+        ("a, b", "SELECT * FROM totals", "can change 'b' in the PRIMARY KEY"),
+        ("a", "SELECT * FROM totals WHERE n < 3", "would have to be retracted"),
+        ("a", "SELECT * FROM totals WHERE s > 3", "would have to be retracted"),
+        ("a", "SELECT * FROM ranked WHERE r = 1 AND v > 3", "would have to be retracted"),
+        ("a", "SELECT n, COUNT(*), SUM(s) FROM totals GROUP BY n", "would have to consume retractions"),
+        ("a", "SELECT bid.k, n, v FROM totals JOIN bid ON totals.k = bid.k", "would have to consume retractions"),
+        ("a", "SELECT * FROM totals UNION ALL SELECT k, v, v FROM bid", "have no unique key"),
+        ("a", "SELECT k, COUNT(*), SUM(v) FROM bid GROUP BY ROLLUP (k)", "have no unique key"),
+        ("a", "SELECT * FROM totals; INSERT INTO results SELECT k, s, n FROM totals", "replace each other's rows"),
+        ("a", "SELECT /*+ STATE_TTL('bid' = '1 h') */ k, COUNT(*), SUM(v) FROM bid GROUP BY k", "no STATE_TTL hint"),
+        ("a", WINDOW_COUNTS, "or all keys of that result"),
+        ("a, b", WINDOW_COUNTS.replace("window_end", "window_end + INTERVAL '0' SECOND"), "optimizer decides"),
+    ],
+)
+def test_a_result_that_upserts_cannot_express_is_refused(tmp_path, key, query, reason):
+    assert reason in explain_query(tmp_path, key, query, REFUSED_STATUS).stderr
+
+
+def test_a_state_ttl_is_refused(tmp_path):
+    result = explain_query(tmp_path, "a", "SELECT * FROM totals", REFUSED_STATUS, "SET 'table.exec.state.ttl' = '1 h';")
+    assert "would restart the keys of this updating result" in result.stderr

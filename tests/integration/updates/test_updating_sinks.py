@@ -1,0 +1,157 @@
+"""Updating queries from Kafka keep 'upsert-kafka' and 'jdbc' tables right, and `verify` and `diff` compare those."""
+
+import json
+import random
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+from background_process import RunningJob
+from kafka_driver import KafkaDriver, Message
+from kafka_jobs import create_topic, format_options, get_table_options
+from lockstep_command import REFUSED_STATUS, run_lockstep
+
+pytestmark = pytest.mark.xdist_group("updating_sinks")
+DIFFERENT_STATUS = 1
+PARTITION_COUNT = 3
+JOB = """
+CREATE TABLE bids (k INT, v BIGINT) WITH ({bids});
+CREATE TABLE totals (k INT, a BIGINT, b BIGINT, PRIMARY KEY (k) NOT ENFORCED) WITH ({totals});
+CREATE TABLE ranks (k INT, a BIGINT, b BIGINT, PRIMARY KEY (k, a) NOT ENFORCED) WITH ({ranks});
+INSERT INTO totals SELECT k, COUNT(DISTINCT v), SUM(v) FROM bids GROUP BY k;
+INSERT INTO ranks SELECT * FROM (SELECT k, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v DESC) AS r, v FROM bids)
+WHERE r <= 3;
+"""
+SCHEMA = """
+CREATE TABLE totals (k int PRIMARY KEY, a bigint, b bigint);
+CREATE TABLE ranks (k int, a bigint, b bigint, PRIMARY KEY (k, a));
+"""
+SINKS = ("totals", "ranks")
+
+
+@dataclass
+class Bids:
+    """The input topic, with a model of the tables that it must leave."""
+
+    driver: KafkaDriver
+    options: dict
+    generator: random.Random = field(default_factory=lambda: random.Random(1))
+    values: dict = field(default_factory=dict)
+
+    def produce_bids(self, count):
+        bids = [(int(self.generator.paretovariate(0.3)) % 500, self.generator.randrange(2000)) for _ in range(count)]
+        for key, value in bids:
+            self.values.setdefault(key, []).append(value)
+        messages = [Message(json.dumps({"k": key, "v": value}), value % PARTITION_COUNT) for key, value in bids]
+        self.driver.produce(self.options["topic"], messages)
+
+    def compute_tables(self):
+        groups = [(key, sorted(values, reverse=True)) for key, values in sorted(self.values.items())]
+        return {
+            "totals": [(key, len(set(values)), sum(values)) for key, values in groups],
+            "ranks": [(key, rank, value) for key, values in groups for rank, value in enumerate(values[:3], 1)],
+        }
+
+    def write_job(self, path: Path, sinks):
+        options = {name: format_options(sinks.get_options(name)) for name in SINKS}
+        path.write_text(JOB.format(bids=format_options(self.options), **options))
+
+
+class TopicSinks:
+    def __init__(self, kafka, driver):
+        self.kafka, self.driver = kafka, driver
+        self.topics = {name: create_topic(driver, PARTITION_COUNT) for name in SINKS}
+
+    def get_options(self, name):
+        formats = {"format": None, "key.format": "json", "value.format": "json"}
+        return get_table_options(self.kafka, self.topics[name]) | {"connector": "upsert-kafka"} | formats
+
+    def read_last_messages(self, name):
+        return list({message.key: message for message in self.driver.consume(self.topics[name])}.values())
+
+    def read_table(self, name):
+        return sorted(tuple(json.loads(message.value).values()) for message in self.read_last_messages(name))
+
+    def replace_total(self, row):
+        last = next(message for message in self.read_last_messages("totals") if json.loads(message.key)["k"] == row[0])
+        value = json.dumps(dict(zip("kab", row, strict=True)), separators=(",", ":"))
+        self.driver.produce(self.topics["totals"], [Message(value, last.partition, last.key)])
+
+
+class DatabaseSinks:
+    def __init__(self, database):
+        self.database = database
+        self.get_options = database.get_table_options
+        database.execute_sql(SCHEMA)
+
+    def read_table(self, name):
+        lines = self.database.execute_sql(f"SELECT concat_ws(' ', k, a, b) FROM {name}")
+        return sorted(tuple(map(int, line.split())) for line in lines)
+
+    def replace_total(self, row):
+        self.database.execute_sql(f"UPDATE totals SET a = {row[1]}, b = {row[2]} WHERE k = {row[0]}")
+
+
+@pytest.fixture
+def bids(kafka, driver):
+    return Bids(driver, get_table_options(kafka, create_topic(driver, PARTITION_COUNT)))
+
+
+@pytest.fixture(params=["upsert-kafka", "jdbc"])
+def create_sinks(request, kafka, driver):
+    if request.param == "upsert-kafka":
+        return lambda: TopicSinks(kafka, driver)
+    request.getfixturevalue("database")  # Sets the password.
+    return lambda: DatabaseSinks(request.getfixturevalue("postgres").create_database())
+
+
+def wait_for_tables(job, bids, sinks):
+    expected_tables = bids.compute_tables()
+    job.wait_until(lambda: {name: sinks.read_table(name) for name in SINKS} == expected_tables, "the expected tables")
+
+
+def test_the_tables_follow_the_input_through_kills_rescaling_and_spilling(tmp_path, bids, create_sinks):
+    sinks = create_sinks()
+    bids.write_job(tmp_path / "job.sql", sinks)
+    for options in (["--nodes", 2], ["--memory-limit", "64KiB"]):
+        with RunningJob(tmp_path, *options) as job:
+            bids.produce_bids(3000)
+            wait_for_tables(job, bids, sinks)
+            earlier_total = max(bids.compute_tables()["totals"], key=lambda row: row[2])
+            bids.produce_bids(3000)
+            run_lockstep(tmp_path, "verify", "job.sql")
+            bids.produce_bids(3000)
+        run_lockstep(tmp_path, "verify", "job.sql")
+    with RunningJob(tmp_path, "--nodes", 3) as job:
+        wait_for_tables(job, bids, sinks)
+        job.stop()
+    run_lockstep(tmp_path, "verify", "job.sql")
+
+    bids.write_job(tmp_path / "other.sql", create_sinks())
+    run_lockstep(tmp_path, "reference", "other.sql")
+    assert "equal: " in run_lockstep(tmp_path, "diff", "job.sql", "other.sql").stdout
+
+    # This row was right at an earlier checkpoint.
+    sinks.replace_total(earlier_total)
+    run_lockstep(tmp_path, "verify", "job.sql", expected_status=DIFFERENT_STATUS)
+    run_lockstep(tmp_path, "verify", "job.sql", "--sink", "ranks")
+    result = run_lockstep(tmp_path, "diff", "job.sql", "other.sql", expected_status=DIFFERENT_STATUS)
+    assert str(earlier_total[2]) in result.stdout
+
+
+def test_an_edit_cannot_leave_a_table_incomplete(tmp_path, kafka, driver, bids):
+    sinks = TopicSinks(kafka, driver)
+    bids.write_job(tmp_path / "job.sql", sinks)
+    bids.produce_bids(100)
+    with RunningJob(tmp_path) as job:
+        wait_for_tables(job, bids, sinks)
+        job.stop()
+    sql = (tmp_path / "job.sql").read_text()
+    for text, replacement, reason in (
+        ("SUM(v)", "SUM(v) + 1", "a change of its expressions"),
+        ("SUM(v)", "MAX(v)", "a start in a running job"),
+        (sinks.topics["totals"], create_topic(driver), "a change of its destination"),
+    ):
+        (tmp_path / "job.sql").write_text(sql.replace(text, replacement))
+        result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS, timeout=60)
+        assert reason in result.stderr
