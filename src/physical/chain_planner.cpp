@@ -124,7 +124,7 @@ std::vector<StreamId> ChainPlanner::AddJoin(const ReplacedNode& node, OperatorSt
     step.distribution = Distribution::kHash;
     for (const size_t side : {kLeftSide, kRightSide}) step.inputs[side].key_columns = GetKeyColumns(*logical, side);
   }
-  step.spills_itself = !is_temporal;
+  step.spills_itself = true;
   if (has_resolver) {
     step.output_count = 2;
     step.query_indexes.resize(2);

@@ -6,7 +6,8 @@
 #include "native/key_timers.h"
 #include "native/keyed_blocks.h"
 #include "native/sort_key.h"
-#include "native/temporal_join/spilled_join_state.h"
+#include "native/table_flush.h"
+#include "native/temporal_join/version2_pages.h"
 #include "plan/watermark_delay.h"
 
 namespace lockstep {
@@ -16,13 +17,16 @@ namespace {
 constexpr char kWatermarkTag = 'w';  // No rows. The header has the watermark and the next arrival number.
 constexpr char kVersionsTag = 'v';   // Those of VersionTable::ExportVersions.
 constexpr char kLeftRowsTag = 'l';   // The fire time, the time, the left columns and the arrival number.
-constexpr char kSpilledTag = 's';    // See SpilledJoinState::Snapshot.
+constexpr char kFlushedTag = 'f';    // See FlushedTemporalState::Snapshot.
+constexpr char kVersion2PagesTag = 's';
+
+constexpr int kTimerColumnCount = 2;  // Before the input columns of an exported left row.
 
 constexpr size_t kPreparedRowCount = 1024;
 constexpr size_t kMaxEmittedRowCount = 4096;
 constexpr size_t kMinObsoleteCount = 256;
 constexpr size_t kMinHotVersionCount = 256;  // For each loaded key. Loading fewer costs a constant for each input row.
-constexpr size_t kTableLimitDivisor = 8;     // Spilling takes several times the memory of the state that it frees.
+constexpr size_t kFlushCopyCount = 3;        // Of the tables, while they are flushed.
 constexpr size_t kLoadedGrowthFactor = 3;  // The first row after a load can already double the capacity of the columns.
 
 // Returns the types of one input between so many BIGINT columns.
@@ -53,20 +57,19 @@ class TemporalJoinComputation final : public SerialComputation {
         keeps_timer_order_(keeps_timer_order),
         is_shard_(is_shard),
         has_right_watermark_delay_(HasWatermarkDelay(*node.inputs[kRightSide])),
-        buffer_manager_(pages->manager()),
+        pages_(pages),
         left_rows_(left_types_),
         versions_(join_, right_types_),
-        spilled_(pages, SelectElements(left_types_, GetJoinKeyColumns(join_.condition, kLeftSide)),
-                 ListTypes(node, kLeftSide, 2, 1), ListTypes(node, kRightSide, 2, 0)) {}
+        flushed_(pages, ListStateTypes(node)) {}
 
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
     ++call_count_;
     PreparedRows& prepared = prepared_rows_[side];
     if (prepared.next_index == prepared.slots.size()) {
-      // One step can load every spilled key. A spill drops the prepared rows of both sides, so it requires progress.
-      if (prepared.next_index != 0 && spilled_.HasVersions() && GetResidentByteSize() > 2 * GetSpillThreshold()) {
+      // One step can load every flushed key. A flush drops the prepared rows of both sides, so it requires progress.
+      if (prepared.next_index != 0 && flushed_.HasVersions() && NeedsFlush(2)) {
         EmitPairs(output);
-        SpillState();
+        FlushState();
       }
       PrepareRows(side, input, row);
     }
@@ -92,7 +95,7 @@ class TemporalJoinComputation final : public SerialComputation {
     if (min_watermark <= watermark_) return 1;
     const int64_t previous_watermark = std::exchange(watermark_, min_watermark);
     const size_t first_pair = pairs_[kLeftSide].size();
-    while (spilled_.HasDuePage(watermark_)) LoadDuePage();
+    LoadDueState();
     due_rows_.clear();
     while (left_timers_.queue().HasDueTimer(watermark_)) left_timers_.PopTimers(pairs_[kLeftSide], due_rows_);
     const std::span stored_rows = std::span(pairs_[kLeftSide]).subspan(first_pair);
@@ -116,11 +119,7 @@ class TemporalJoinComputation final : public SerialComputation {
       RemoveObsoleteKeysAndVersions();
     }
     max_loaded_bytes_ = std::max(max_loaded_bytes_, std::exchange(loaded_bytes_, 0));
-    const bool is_memory_scarce =
-        spilled_.GetMetrics().page_bytes != 0 ||
-        buffer_manager_->GetReservedBytes(MemoryUse::kTables) > buffer_manager_->GetTableLimit() ||
-        GetResidentByteSize() > buffer_manager_->GetTableLimit();
-    if (!is_shard_ && is_memory_scarce && GetResidentByteSize() > GetSpillThreshold()) SpillState();
+    if (NeedsFlush(1)) FlushState();
   }
 
   int64_t GetOutputWatermark() const override { return watermark_; }
@@ -130,31 +129,31 @@ class TemporalJoinComputation final : public SerialComputation {
     ByteWriter(header).Write(watermark_);
     ByteWriter(header).Write(next_arrival_);
     writer.Add(block_ids.GenerateId(), {header});
+    flushed_.Snapshot(header_prefix + kFlushedTag, block_ids, writer);
     const VersionTable::Listing versions = versions_.ExportVersions();
     WriteKeyedBlocks(header_prefix + kVersionsTag, keys_, versions.slots, versions.columns, block_ids, writer);
     const KeyTimers::Listing waiting = ExportLeftRows();
     WriteKeyedBlocks(header_prefix + kLeftRowsTag, keys_, waiting.slots, waiting.columns, block_ids, writer);
-    spilled_.Snapshot(header_prefix + kSpilledTag, block_ids, writer);
   }
 
   void Restore(ByteReader& header, const StateBlock& block) override {
-    const Batch& rows = block.rows;
     const char tag = header.Read<char>();
     if (tag == kWatermarkTag) {
       watermark_ = header.Read<int64_t>();
       next_arrival_ = std::max(next_arrival_, header.Read<int64_t>());
     }
-    if (tag == kSpilledTag) spilled_.Restore(header);
-    if (rows.row_count == 0) return;
-    const auto key_end = rows.columns.begin() + std::ssize(join_.condition.keys);
-    const std::vector<uint32_t> slots =
-        FindOrLoadKeys({{rows.columns.begin(), key_end}, rows.row_count}, MakeRowRange(0, rows.row_count));
-    const std::span<const ColumnPtr> columns(key_end, rows.columns.end());
-    tag == kVersionsTag ? versions_.ImportVersions(slots, columns) : ImportLeftRows(slots, columns);
+    if (tag == kFlushedTag) flushed_.Restore(header, block);
+    if (tag == kVersion2PagesTag) {
+      std::vector<int> key_columns = GetJoinKeyColumns(join_.condition, kLeftSide);
+      for (int& column : key_columns) column += kTimerColumnCount;
+      ReadVersion2Pages(header, flushed_.types(), key_columns,
+                        std::bind_front(&TemporalJoinComputation::RestoreRows, this));
+    }
+    RestoreRows(tag == kVersionsTag, block.rows);
   }
 
   OperatorMetrics GetMetrics() const override {
-    OperatorMetrics metrics = spilled_.GetMetrics();
+    OperatorMetrics metrics = flushed_.GetMetrics();
     return metrics += {keys_.size(), GetResidentByteSize()};
   }
 
@@ -189,10 +188,39 @@ class TemporalJoinComputation final : public SerialComputation {
            left_timers_.GetByteSize() + versions_.GetByteSize();
   }
 
-  // Hot keys are loaded again by the steps after each spill, so the state must have grown before the next one.
-  size_t GetSpillThreshold() const {
-    return std::max(buffer_manager_->GetTableLimit() / kTableLimitDivisor,
-                    kLoadedGrowthFactor * std::max(max_loaded_bytes_, loaded_bytes_));
+  TemporalStateTypes ListStateTypes(const LogicalNode& node) const {
+    std::vector<DataType> left_row_types = left_types_;
+    left_row_types.insert(left_row_types.begin(), kTimerColumnCount, {TypeKind::kBigInt});
+    return {SelectElements(left_types_, GetJoinKeyColumns(join_.condition, kLeftSide)), std::move(left_row_types),
+            ListTypes(node, kRightSide, 2, 0)};
+  }
+
+  // Whether the tables are too large even after a division by `size_divisor`. Hot keys are loaded again by the steps
+  // after each flush, so the state must have grown before the next one.
+  bool NeedsFlush(size_t size_divisor) const {
+    const BufferManager& manager = *pages_->manager();
+    const size_t byte_size = GetResidentByteSize() / size_divisor;
+    const bool is_memory_scarce =
+        flushed_.GetMetrics().page_bytes != 0 ||
+        std::max(manager.GetReservedBytes(MemoryUse::kTables), byte_size) > manager.GetTableLimit() / 2;
+    return is_memory_scarce && byte_size > kLoadedGrowthFactor * std::max(max_loaded_bytes_, loaded_bytes_) &&
+           ShouldFlushTable(*pages_, kFlushCopyCount * byte_size, 0);
+  }
+
+  KeyColumns GetLeadingKeys(const Batch& rows) const {
+    return {{rows.columns.begin(), rows.columns.begin() + std::ssize(join_.condition.keys)}, rows.row_count};
+  }
+
+  // `rows` starts with the key. Restored versions supersede those in the runs, so a flush must not divide a key's.
+  void RestoreRows(bool has_versions, const Batch& rows) {
+    if (rows.row_count == 0) return;
+    std::vector<uint32_t> slots(rows.row_count);
+    keys_.Find(GetLeadingKeys(rows), RowList(0, 1), slots.data());
+    if ((!has_versions || slots.front() == KeyTable::kNoSlot) && NeedsFlush(1)) FlushState();
+    if (!has_versions) return ImportLeftRows(rows);
+    keys_.FindOrInsert(GetLeadingKeys(rows), slots.data());
+    versions_.SetSlotCount(keys_.size());
+    versions_.ImportVersions(slots, std::span(rows.columns).subspan(join_.condition.keys.size()));
   }
 
   KeyColumns SelectKeys(size_t side, const Batch& rows) const {
@@ -204,11 +232,12 @@ class TemporalJoinComputation final : public SerialComputation {
     const size_t old_count = keys_.size();
     keys_.FindOrInsert(keys, rows, slots.data());
     versions_.SetSlotCount(keys_.size());
-    if (spilled_.HasVersions() && keys_.size() > old_count) {
+    if (flushed_.HasVersions() && keys_.size() > old_count) {
       const VersionTable::Listing listing =
-          spilled_.LoadVersions({keys_.size() - old_count, keys_.ExportKeyRange(old_count, keys_.size())}, old_count);
+          flushed_.LoadVersions({keys_.size() - old_count, keys_.ExportKeyRange(old_count, keys_.size())}, old_count);
       const size_t old_byte_size = versions_.GetByteSize();
       if (!listing.slots.empty()) versions_.ImportVersions(listing.slots, listing.columns);
+      for (const uint32_t slot : listing.slots) versions_.MarkFlushed(slot);
       if (listing.slots.size() > kMinHotVersionCount * (keys_.size() - old_count))
         loaded_bytes_ += versions_.GetByteSize() - std::min(old_byte_size, versions_.GetByteSize());
     }
@@ -326,8 +355,13 @@ class TemporalJoinComputation final : public SerialComputation {
     return listing;
   }
 
-  void ImportLeftRows(std::span<const uint32_t> slots, std::span<const ColumnPtr> columns) {
-    left_rows_.Append(left_timers_.ImportTimers(left_rows_.size(), slots, columns), MakeRowRange(0, slots.size()));
+  // `rows` starts with the key.
+  void ImportLeftRows(const Batch& rows) {
+    if (rows.row_count == 0) return;
+    const std::vector<uint32_t> all_rows = MakeRowRange(0, rows.row_count);
+    const std::vector<uint32_t> slots = FindOrLoadKeys(GetLeadingKeys(rows), all_rows);
+    const auto columns = std::span(rows.columns).subspan(join_.condition.keys.size());
+    left_rows_.Append(left_timers_.ImportTimers(left_rows_.size(), slots, columns), all_rows);
   }
 
   void RemoveEmittedRows() {
@@ -353,12 +387,16 @@ class TemporalJoinComputation final : public SerialComputation {
     versions_.ImportVersions(listing.slots, listing.columns);
   }
 
-  void SpillState() {
+  void FlushState() {
     const KeyTimers::Listing waiting = ExportLeftRows();
-    spilled_.StoreLeftRows({waiting.slots.size(), waiting.columns});
+    if (!waiting.slots.empty()) {
+      Batch rows{waiting.slots.size(), keys_.ExportKeys(waiting.slots)};
+      rows.columns.insert(rows.columns.end(), waiting.columns.begin(), waiting.columns.end());
+      flushed_.AddLeftRows(rows);
+    }
     const VersionTable::Listing listing = versions_.ExportVersions();
     if (!listing.slots.empty())
-      spilled_.StoreVersions({listing.slots.size(), keys_.ExportKeys(listing.slots)}, listing);
+      flushed_.AddVersions({listing.slots.size(), keys_.ExportKeys(listing.slots)}, listing, versions_);
     keys_ = {};
     key_positions_ = std::vector<uint32_t>();
     left_rows_ = RowStore(left_types_);
@@ -368,13 +406,12 @@ class TemporalJoinComputation final : public SerialComputation {
     max_loaded_bytes_ = 0;
   }
 
-  void LoadDuePage() {
-    const auto [has_left_rows, page] = spilled_.PopDuePage();
-    const KeyColumns keys =
-        has_left_rows ? SelectKeys(kLeftSide, {page.row_count, {page.columns.begin() + 2, page.columns.end()}})
-                      : KeyColumns(page.columns, page.row_count);
-    const std::vector<uint32_t> slots = FindOrLoadKeys(keys, MakeRowRange(0, page.row_count));
-    if (has_left_rows) ImportLeftRows(slots, page.columns);
+  void LoadDueState() {
+    while (flushed_.HasDueLeftRows(watermark_)) ImportLeftRows(flushed_.PopLeftRows());
+    while (flushed_.HasDueKeys(watermark_)) {
+      const Batch keys = flushed_.PopKeys();
+      if (keys.row_count != 0) FindOrLoadKeys(GetLeadingKeys(keys), MakeRowRange(0, keys.row_count));
+    }
   }
 
   TemporalJoinNode join_;
@@ -384,7 +421,7 @@ class TemporalJoinComputation final : public SerialComputation {
   bool keeps_timer_order_;
   bool is_shard_;
   bool has_right_watermark_delay_;
-  std::shared_ptr<BufferManager> buffer_manager_;
+  std::shared_ptr<PageAllocator> pages_;
 
   int64_t watermark_ = kMinWatermark;
   int64_t next_arrival_ = 0;
@@ -392,7 +429,7 @@ class TemporalJoinComputation final : public SerialComputation {
   RowStore left_rows_;
   KeyTimers left_timers_;  // Their ids are the rows of `left_rows_`.
   VersionTable versions_;
-  SpilledJoinState spilled_;
+  FlushedTemporalState flushed_;
   std::array<PreparedRows, 2> prepared_rows_;
   size_t max_loaded_bytes_ = 0;  // The greatest `loaded_bytes_` since the last spill.
 

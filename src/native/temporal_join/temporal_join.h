@@ -14,8 +14,7 @@ namespace lockstep {
 std::unique_ptr<SerialComputation> CreateTemporalJoin(const LogicalNode& node, bool keeps_timer_order,
                                                       const std::shared_ptr<PageAllocator>& pages);
 
-// The same for some of the keys, in CreateJoinStage. It leaves spilling to the runtime, because pages cannot be
-// divided.
+// The same for some of the keys, in CreateJoinStage.
 std::unique_ptr<SerialComputation> CreateTemporalJoinShard(const LogicalNode& node, bool keeps_timer_order,
                                                            const std::shared_ptr<PageAllocator>& pages);
 

@@ -18,6 +18,7 @@ VersionTable::VersionTable(const TemporalJoinNode& join, std::span<const DataTyp
 
 std::optional<Lateness> VersionTable::ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time) {
   KeyVersions& key = keys_[slot];
+  key.is_flushed = 0;
   const bool is_tombstone = tombstone_column_ >= 0 && rows().columns[tombstone_column_]->data<uint8_t>()[row] != 0;
   Version version{GetTime(row), is_tombstone ? kNoRow : row};
   if (rule_ == VersionRule::kKeepLast && !key.versions.empty() && version.time < key.versions.back().time)
@@ -42,6 +43,7 @@ std::optional<Lateness> VersionTable::ApplyRow(uint32_t slot, uint32_t row, int6
 }
 
 void VersionTable::SetTimer(uint32_t slot, int64_t time) {
+  keys_[slot].is_flushed = 0;
   timers_.erase({std::exchange(keys_[slot].timer, time), slot});
   if (time != INT64_MAX) timers_.emplace(time, slot);
 }

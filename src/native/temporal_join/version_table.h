@@ -63,6 +63,10 @@ class VersionTable {
   Listing ExportVersions() const;
   void ImportVersions(std::span<const uint32_t> slots, std::span<const ColumnPtr> columns);
 
+  // Whether the key's entries are unchanged since MarkFlushed, which follows their import.
+  bool IsFlushed(uint32_t slot) const { return keys_[slot].is_flushed != 0 && keys_[slot].expired_count == 0; }
+  void MarkFlushed(uint32_t slot) { keys_[slot].is_flushed = 1; }
+
   // Returns the time of the exported entry in `row` if that is a timer.
   static std::optional<int64_t> FindTimerTime(const Batch& entries, size_t row);
 
@@ -83,7 +87,8 @@ class VersionTable {
   struct KeyVersions {
     absl::InlinedVector<Version, 1> versions;  // By time, after the expired ones.
     int64_t timer = INT64_MAX;
-    uint32_t expired_count = 0;
+    uint32_t expired_count : 31 = 0;
+    uint32_t is_flushed : 1 = 0;
     uint32_t previous_row = kNoRow;  // VersionRule::kNormalized only.
 
     std::span<const Version> GetVersions() const { return std::span(versions).subspan(expired_count); }

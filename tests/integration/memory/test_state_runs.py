@@ -17,6 +17,8 @@ QUERIES = {
     "deduplication": FIRST_BIDS,
     "inner_join": JOINED_BIDS.format("INNER"),
     "full_join": JOINED_BIDS.format("FULL"),
+    "temporal_join": "SELECT a.bid_id, b.fraud_score FROM bid a LEFT JOIN last_loss "
+    "FOR SYSTEM_TIME AS OF a.event_time b ON a.id = b.id",
 }
 
 
