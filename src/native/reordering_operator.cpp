@@ -193,9 +193,7 @@ class ReorderingOperator final : public Operator {
   }
 
   void HoldRows(size_t input_index, const Batch& input) {
-    const auto* sort_keys = input.order.sort_keys->data<StringRef>();
-    std::vector<uint32_t> rows = MakeRowRange(0, input.row_count);
-    std::ranges::sort(rows, {}, [&](uint32_t row) { return std::pair(sort_keys[row].view(), row); });
+    const std::vector<uint32_t> rows = SortRowsByKey(*input.order.sort_keys, input.row_count);
     const std::vector<ColumnPtr> columns = FlattenOrder(input);
     for (size_t begin = 0; begin < rows.size(); begin += kMaxRunRowCount) {
       const auto run_rows = std::span(rows).subspan(begin, std::min(kMaxRunRowCount, rows.size() - begin));

@@ -1,13 +1,19 @@
 #include "native/sort_key.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <string>
+
+#include "state/runs/entry_buffer.h"
 
 namespace lockstep {
 namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
+constexpr size_t kMinRadixSortedCount = 8;
+constexpr int kMaxSortDepth = 8;
 
 void AppendUnsigned(uint64_t value, std::string& key) { ByteWriter(key).Write(__builtin_bswap64(value)); }
 
@@ -66,6 +72,39 @@ void AppendKeyColumn(const Column& column, size_t row, std::string& key) {
   VisitStorage(column.storage(), [&]<typename T>() { AppendElement(column.data<T>()[row], key); });
 }
 
+// Returns the first offset from `offset` up to `end` at which the keys differ, or `end`. Both have that many bytes.
+size_t FindMismatch(const char* left, const char* right, size_t offset, size_t end) {
+  while (offset + sizeof(uint64_t) <= end &&
+         LoadUnaligned<uint64_t>(left + offset) == LoadUnaligned<uint64_t>(right + offset))
+    offset += sizeof(uint64_t);
+  while (offset < end && left[offset] == right[offset]) ++offset;
+  return offset;
+}
+
+// Sorts `rows`, which ascend and whose keys have the same first `offset` bytes, by 8 bytes at a time.
+void SortBySuffixes(const StringRef* keys, std::span<uint32_t> rows, size_t offset, int depth) {
+  const char* first_key = keys[rows.front()].data();
+  size_t min_size = SIZE_MAX;
+  size_t common_size = SIZE_MAX;
+  for (const uint32_t row : rows) {
+    min_size = std::min<size_t>(min_size, keys[row].size());
+    common_size = FindMismatch(first_key, keys[row].data(), offset, std::min(common_size, min_size));
+  }
+  if (common_size + sizeof(uint64_t) > min_size || rows.size() < kMinRadixSortedCount || depth == kMaxSortDepth) {
+    std::ranges::sort(rows, {}, [&](uint32_t row) { return std::pair(keys[row].view().substr(common_size), row); });
+    return;
+  }
+  std::vector<SortItem> items(rows.size());
+  std::ranges::transform(rows, items.begin(), [&](uint32_t row) {
+    return SortItem{__builtin_bswap64(LoadUnaligned<uint64_t>(keys[row].data() + common_size)), row};
+  });
+  if (!std::ranges::is_sorted(items, {}, &SortItem::sort_key)) SortItems(items);
+  std::ranges::transform(items, rows.begin(), &SortItem::payload);
+  VisitTies(items, 0, [&](ptrdiff_t begin, ptrdiff_t end) {
+    SortBySuffixes(keys, rows.subspan(begin, end - begin), common_size + sizeof(uint64_t), depth + 1);
+  });
+}
+
 }  // namespace
 
 void AppendSortValue(const Column& column, size_t row, bool is_descending, bool has_nulls_first,
@@ -79,6 +118,13 @@ void AppendSortValue(const Column& column, size_t row, bool is_descending, bool 
   }
   if (!is_descending) return;
   for (char& byte : std::span(sort_key).subspan(begin)) byte = static_cast<char>(~byte);
+}
+
+std::vector<uint32_t> SortRowsByKey(const Column& sort_keys, size_t row_count) {
+  std::vector<uint32_t> rows(row_count);
+  std::iota(rows.begin(), rows.end(), 0);
+  if (row_count > 1) SortBySuffixes(sort_keys.data<StringRef>(), rows, 0, 0);
+  return rows;
 }
 
 ColumnPtr EncodeSortKeys(const FiringColumns& firings) {

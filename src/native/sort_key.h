@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "types/column.h"
 
@@ -19,6 +20,9 @@ struct FiringColumns {
 
 // Returns the column RowOrder::sort_keys: memcmp on it gives the order in which the reference emits the rows.
 ColumnPtr EncodeSortKeys(const FiringColumns& firings);
+
+// Returns the first `row_count` rows in the order of their keys. It is stable, and reads each common prefix only once.
+std::vector<uint32_t> SortRowsByKey(const Column& sort_keys, size_t row_count);
 
 ColumnPtr MakeSortKeyColumn(std::span<const std::string> sort_keys);
 

@@ -14,16 +14,6 @@ constexpr size_t kMinChunkSize = 256;
 constexpr size_t kMaxChunkSize = size_t{256} << 10;
 constexpr int kMaxDigitBits = 11;
 
-// Calls `visit(begin, end)` for each maximal range of several items whose keys are equal after a shift by `shift` bits.
-template <typename Visit>
-void VisitTies(std::span<const SortItem> items, int shift, const Visit& visit) {
-  for (ptrdiff_t begin = 0, end = 1; end <= std::ssize(items); ++end) {
-    if (end != std::ssize(items) && items[end].sort_key >> shift == items[begin].sort_key >> shift) continue;
-    if (end - begin > 1) visit(begin, end);
-    begin = end;
-  }
-}
-
 }  // namespace
 
 // Two passes of a radix sort order the leading bits in which the keys differ, and leave few ties.

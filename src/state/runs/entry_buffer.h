@@ -34,6 +34,16 @@ struct SortItem {
 // Sorts items whose payloads ascend. It takes linear time if their keys are about uniform over any range.
 void SortItems(std::vector<SortItem>& items);
 
+// Calls `visit(begin, end)` for each maximal range of several items whose keys are equal after a shift by `shift` bits.
+template <typename Visit>
+void VisitTies(std::span<const SortItem> items, int shift, const Visit& visit) {
+  for (ptrdiff_t begin = 0, end = 1; end <= std::ssize(items); ++end) {
+    if (end != std::ssize(items) && items[end].sort_key >> shift == items[begin].sort_key >> shift) continue;
+    if (end - begin > 1) visit(begin, end);
+    begin = end;
+  }
+}
+
 // Owns a sequence of entries, on their way to a run or from one. Not thread-safe.
 class EntryBuffer {
  public:
