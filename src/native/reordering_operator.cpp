@@ -285,14 +285,20 @@ class ReorderingOperator final : public Operator {
     do {
       std::ranges::pop_heap(heap, IsLaterRun);
       SortedRun& run = *heap.back();
-      target_rows_by_run[run.run_id].push_back(row_counts[run.input_index]++);
-      if (++run.next_row == run.rows.row_count) {
+      std::vector<uint32_t>& target_rows = target_rows_by_run[run.run_id];
+      do {
+        target_rows.push_back(row_counts[run.input_index]++);
+        ++taken_count;
+      } while (++run.next_row < run.rows.row_count && taken_count < max_row_count &&
+               DecodeFireTime(run.GetNextSortKey()) <= watermark &&
+               (heap.size() == 1 || IsLaterRun(heap.front(), &run)));
+      if (run.next_row == run.rows.row_count) {
         heap.pop_back();
         if (!run.chunks.empty()) break;
       } else {
         std::ranges::push_heap(heap, IsLaterRun);
       }
-    } while (++taken_count < max_row_count && IsFirstRowDue(heap, watermark));
+    } while (taken_count < max_row_count && IsFirstRowDue(heap, watermark));
 
     std::vector<Batch> inputs;
     inputs.reserve(key_columns_.size());

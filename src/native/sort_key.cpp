@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 constexpr size_t kMinRadixSortedCount = 8;
+constexpr size_t kPrefetchDistance = 16;
 constexpr int kMaxSortDepth = 8;
 
 void AppendUnsigned(uint64_t value, std::string& key) { ByteWriter(key).Write(__builtin_bswap64(value)); }
@@ -131,6 +132,10 @@ ColumnPtr EncodeSortKeys(const FiringColumns& firings) {
   auto sort_keys = std::make_shared<Column>(DataType{TypeKind::kBytes}, firings.fire_times.size());
   std::string key;
   for (size_t row = 0; row < sort_keys->size(); ++row) {
+    for (const ColumnPtr& column : firings.keys) {
+      if (column->storage() == Storage::kString && row + kPrefetchDistance < sort_keys->size())
+        column->data<StringRef>()[row + kPrefetchDistance].Prefetch();
+    }
     key.clear();
     AppendElement(firings.fire_times[row], key);
     AppendElement(firings.window_ends[row], key);

@@ -56,8 +56,10 @@ std::optional<int64_t> TimelineView::FindFiringEntry(size_t producer_index, int6
   const std::deque<int64_t>& watermarks = watermarks_[producer_index];
   LOCKSTEP_CHECK(fire_time > watermarks.front(), "producer {} fired a row at {} after its watermark {}", producer_index,
                  fire_time, watermarks.front());
-  const auto entry = std::ranges::lower_bound(watermarks, fire_time);
-  return entry == watermarks.end() ? std::nullopt : std::optional(applied_number_ + (entry - watermarks.begin()));
+  size_t& index = last_firing_index_;
+  if (index >= watermarks.size() || fire_time > watermarks[index] || fire_time <= watermarks[index - 1])
+    index = std::ranges::lower_bound(watermarks, fire_time) - watermarks.begin();
+  return index == watermarks.size() ? std::nullopt : std::optional(applied_number_ + static_cast<int64_t>(index));
 }
 
 void TimelineView::MarkApplied(int64_t entry_number) {

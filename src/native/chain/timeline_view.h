@@ -74,6 +74,7 @@ class TimelineView {
   std::deque<Cause> causes_;
   std::vector<std::deque<int64_t>> watermarks_;  // Each producer's, the clock, and the operator's.
   std::vector<int64_t> reported_watermarks_;     // By producer index.
+  mutable size_t last_firing_index_ = 1;         // Consecutive searches mostly find the same entry.
 };
 
 }  // namespace lockstep

@@ -54,18 +54,21 @@ void IntervalJoinCore::LookUpFlushedTimers(size_t side) {
   for (const uint32_t slot : prepared.slots) __builtin_prefetch(&key_rows_[slot]);
   // By slot: the key's timer, and its greatest timer time, if the preceding rows are cached and none expires.
   absl::flat_hash_map<uint32_t, std::pair<int64_t, int64_t>> timer_ranges;
-  timer_ranges.reserve(prepared.slots.size());
+  const bool is_in_order =
+      std::ranges::is_sorted(std::span(prepared.times + prepared.begin, prepared.slots.size()), {}, &Timestamp::millis);
+  if (!is_in_order) timer_ranges.reserve(prepared.slots.size());
   std::vector<RowLookup> lookups;
   std::vector<uint32_t> deferred_indexes;
   for (uint32_t index = 0; index < prepared.slots.size(); ++index) {
     const int64_t time = prepared.times[prepared.begin + index].millis;
     if (time <= expired_times_[side]) continue;
-    const auto [entry, is_new] = timer_ranges.try_emplace(prepared.slots[index], time, time);
-    auto& [timer_time, max_time] = entry->second;
-    if (const RowTimeList& list = GetCurrentRows(side, prepared.slots[index]); is_new && !list.IsEmpty()) {
-      timer_time = list.GetTimerTime();
-      max_time = std::max(timer_time, list.GetLastTime());
-    }
+    const RowTimeList& list = GetCurrentRows(side, prepared.slots[index]);
+    std::pair range(time, time);
+    if (!list.IsEmpty()) range = {list.GetTimerTime(), std::max(list.GetTimerTime(), list.GetLastTime())};
+    // Preceding rows matter only if they are later, or follow a later one.
+    auto& [timer_time, max_time] = is_in_order && range.second <= time
+                                       ? range
+                                       : timer_ranges.try_emplace(prepared.slots[index], range).first->second;
     if (timer_time > time) {
       lookups.push_back({index});
     } else if (max_time > time) {

@@ -82,8 +82,9 @@ void EntryBuffer::AddRows(const Batch& rows, size_t key_column_count, std::span<
 
 template <typename GetSortKey>
 std::vector<SortItem> EntryBuffer::SortRecords(const GetSortKey& get_sort_key) {
-  std::vector<SortItem> items(size());
-  for (size_t index = 0; index < size(); ++index) items[index] = {get_sort_key(GetEntry(index)), index};
+  std::vector<SortItem> items;
+  items.reserve(size());
+  VisitEntries([&](const RunEntry& entry) { items.push_back({get_sort_key(entry), items.size()}); });
   SortItems(items);
   std::vector<const char*> records(size());
   for (size_t index = 0; index < size(); ++index) records[index] = records_[items[index].payload];
