@@ -17,6 +17,8 @@ constexpr size_t kMergeFanIn = 8;
 constexpr int64_t kMergedEntriesPerAddedEntry = 8;
 // A segment is dropped only with its last entry, so a merged run spans at most this part of the entries' lifetime.
 constexpr int kLifetimeDivisor = 3;
+// FinishChange visits all slices, and a merge step only replaces a few. Meanwhile the totals remain upper bounds.
+constexpr size_t kMaxSlicesPerMergeStep = 64;
 constexpr size_t kMaxReadSize = size_t{64} << 10;
 
 // The stored description of a slice. Runs of different shards have no common hash, so those with equal indexes unite.
@@ -156,7 +158,7 @@ size_t KeyedRuns::MergeNextSegment(size_t tier_index) {
     if (entry != nullptr && !run.empty()) run.front().first_hash = std::max(run.front().first_hash, entry->hash);
   }
   tier.is_merging = entry != nullptr;
-  FinishChange();
+  if (!tier.is_merging || ++merge_step_count_ * kMaxSlicesPerMergeStep > slice_count_) FinishChange();
   return entry_count;
 }
 
@@ -198,6 +200,7 @@ void KeyedRuns::FinishChange() {
     if (!is_in_merge) std::erase_if(tiers_[index].runs, std::ranges::empty);
   }
   size_ = {};
+  slice_count_ = merge_step_count_ = 0;
   max_time_ = kMinWatermark;
   next_expiry_time_ = kMaxWatermark;
   VisitRuns([&](const HashRun& run) {
@@ -216,6 +219,7 @@ void KeyedRuns::AddToTotals(const RunSlice& slice) {
   const SegmentInfo& info = slice.segment->info();
   const double share = (static_cast<double>(slice.last_hash - slice.first_hash) + 1) /
                        (static_cast<double>(info.last_hash - info.first_hash) + 1);
+  ++slice_count_;
   size_.entry_count += std::llround(share * info.entry_count);
   size_.byte_count += std::llround(share * static_cast<double>(slice.segment->GetByteSize())) + 1;
   max_time_ = std::max(max_time_, info.max_time);

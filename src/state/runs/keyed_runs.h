@@ -81,6 +81,8 @@ class KeyedRuns {
   int64_t merge_credit_ = 0;  // In entries.
   bool has_unloaded_segments_ = false;
 
+  size_t merge_step_count_ = 0;  // Since the following totals were computed.
+  size_t slice_count_ = 0;
   RunsSize size_;
   int64_t max_time_ = kMinWatermark;
   int64_t next_expiry_time_ = kMaxWatermark;  // Of a segment.
