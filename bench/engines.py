@@ -1,5 +1,6 @@
 """Runs a prepared workload on Lockstep, the reference, Flink, Hazelcast Jet and DuckDB, and measures the processes."""
 
+import hashlib
 import json
 import os
 import re
@@ -62,12 +63,12 @@ def measure_process(command: list[str], directory: Path) -> tuple[Measurement, s
     return Measurement(usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024, time.monotonic() - start_time), log
 
 
-def run_lockstep(binary: Path, directory: Path, thread_count: int) -> Measurement:
+def run_lockstep(binary: Path, directory: Path, thread_count: int, *extra_options: str) -> Measurement:
     """Runs directory/job.sql from an empty store, and leaves its rows in directory/output."""
     for name in ("output", ".lockstep"):
         shutil.rmtree(directory / name, ignore_errors=True)
     options = ["--report=report.json", "--checkpoint-interval=10s", "--log-level=info", f"--parallelism={thread_count}"]
-    measurement, log = measure_process([str(binary), "run", "job.sql", *options], directory)
+    measurement, log = measure_process([str(binary), "run", "job.sql", *options, *extra_options], directory)
     report = json.loads((directory / "report.json").read_text())
     generator_seconds = sum(map(float, re.findall(r"the generator of table \S+ used ([\d.]+) CPU-seconds", log)))
     return replace(
@@ -96,6 +97,12 @@ def run_reference(binary: Path, directory: Path) -> Measurement:
 def check_output(binary: Path, directory: Path) -> None:
     """Raises CalledProcessError unless directory/output has exactly the rows of directory/expected."""
     subprocess.run([binary, "diff", "expected", "output"], cwd=directory, check=True)
+
+
+def compute_output_digest(directory: Path) -> str:
+    paths = directory.glob("output/*/part-*")
+    rows = sorted(path.parent.name + row for path in paths for row in path.read_text().splitlines())
+    return f"{len(rows)} rows with the digest {hashlib.sha256(''.join(rows).encode()).hexdigest()[:16]}"
 
 
 def count_lines(path: Path) -> int:
@@ -155,10 +162,10 @@ def install_flink(needs_avro: bool) -> dict[str, str]:
     return environment
 
 
-def run_tuned_flink(directory: Path, heap_gib: int) -> Measurement:
+def run_flink(directory: Path, profile: str, heap_gib: int) -> Measurement:
     """Runs directory/job.sql on Flink, and subtracts the CPU time before the first record."""
     environment = install_flink(needs_avro="'format' = 'avro'" in (directory / "job.sql").read_text())
-    command = [str(TOOLS_DIRECTORY / "flink-baseline/run"), str(directory), "tuned"]
+    command = [str(TOOLS_DIRECTORY / "flink-baseline/run"), str(directory), profile]
     output = subprocess.check_output(command, env=environment | {"HEAP_GIB": str(heap_gib)}, text=True)
     figures = {name: float(value) for name, value in re.findall(r"(\w+)=([\d.]+)", output)}
     return Measurement(

@@ -18,10 +18,10 @@ from engines import (
     Measurement,
     check_output,
     run_duckdb,
+    run_flink,
     run_jet,
     run_lockstep,
     run_reference,
-    run_tuned_flink,
 )
 from result_chart import COLORS, draw_chart
 from result_table import BASELINE, DUCKDB, FLINK, JET, LOCKSTEP, REFERENCE, WorkloadResult, format_results
@@ -92,7 +92,7 @@ def plan_jvm_runs(root: Path, name: str, arguments: argparse.Namespace, engine: 
 
     def run_engine(job_directory: Path) -> Measurement:
         if engine == FLINK:
-            return run_tuned_flink(job_directory, WORKLOADS[name].flink_heap_gib)
+            return run_flink(job_directory, "tuned", WORKLOADS[name].flink_heap_gib)
         return run_jet(job_directory, name, COMPARISON_THREAD_COUNT)
 
     return lambda: run_engine(directory).subtract_warm_up(run_engine(short_directory))

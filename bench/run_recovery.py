@@ -5,6 +5,7 @@ Run it as `PYTHONPATH=tools/servers python3 bench/run_recovery.py`. All nodes an
 builds the state, and a long watermark delay keeps it while live input follows. A pause is the longest time between two
 advances of every sink's completeness marker, less the checkpoint interval. At the end all windows fire, and a sample of
 the rows, chosen by the hash of all their values, is compared with that of one process without faults.
+The billing chain instead builds its state from live input, for the length of its TTL, and all its rows are compared.
 """
 
 import argparse
@@ -27,6 +28,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from billing_job import EVENTS_PER_BID, BillingJob
+from engines import compute_output_digest
 from minio_server import BUCKET, MinioServer
 from server_process import LOOPBACK_HOST, find_free_port, wait_until
 from workload_definitions import PROJECT_DIRECTORY
@@ -50,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()), help="for temporary files")
     parser.add_argument("--log-directory", type=Path, help="keeps the nodes' logs")
     parser.add_argument("--backlog-events", type=int, default=40_000_000, help="the events that build the state")
+    parser.add_argument("--billing-ttl-seconds", type=int, default=0, help="run the billing chain with this TTL")
     parser.add_argument("--rate", type=int, default=2_000_000, help="live events per second")
     parser.add_argument("--seconds", type=int, default=90, help="of live input; it must outlast the operations")
     parser.add_argument("--seed", type=int, default=random.randrange(2, 10**9), help="the seed of the stream")
@@ -60,6 +64,10 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def format_job(arguments: argparse.Namespace, is_real_time: bool) -> str:
+    if arguments.billing_ttl_seconds:
+        job = BillingJob(arguments.rate, arguments.seconds, arguments.billing_ttl_seconds, arguments.seed)
+        return job.format_generator_sql(is_real_time)
+
     def replace_source(match: re.Match[str]) -> str:
         columns = match[1].replace("'4' SECOND", f"'{WATERMARK_DELAY_SECONDS // 60}' MINUTE")
         backlog_scale = arguments.backlog_events / BACKLOG_SECONDS / 2e6
@@ -131,6 +139,9 @@ class Cluster:
 
         def has_caught_up() -> bool:
             live_event_count = (time.monotonic() - start_time - 3 * CHECKPOINT_INTERVAL_SECONDS) * self._arguments.rate
+            if self._arguments.billing_ttl_seconds:
+                full_state_count = self._arguments.billing_ttl_seconds * self._arguments.rate
+                return bool(self._job.get("input_events", 0) / EVENTS_PER_BID > max(live_event_count, full_state_count))
             return bool(self._job.get("input_events", 0) > self._arguments.backlog_events + max(live_event_count, 0))
 
         wait_until(has_caught_up, "the job to catch up", self._arguments.seconds)
@@ -194,12 +205,6 @@ class Cluster:
         while not self._has_ended.wait(0.5):
             for path in (self._directory / "minio/data/.minio.sys/tmp/.trash").glob("*"):
                 shutil.rmtree(path, ignore_errors=True)
-
-
-def compute_output_digest(directory: Path) -> str:
-    paths = directory.glob("output/*/part-*")
-    rows = sorted(path.parent.name + row for path in paths for row in path.read_text().splitlines())
-    return f"{len(rows)} rows with the digest {hashlib.sha256(''.join(rows).encode()).hexdigest()[:16]}"
 
 
 def compute_expected_digest(arguments: argparse.Namespace) -> str:

@@ -19,7 +19,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from engines import check_output, measure_process, run_reference, run_tuned_flink
+from engines import check_output, measure_process, run_flink, run_reference
 from workload_definitions import PROJECT_DIRECTORY
 
 START_TIME = datetime.datetime(2025, 1, 1)
@@ -200,7 +200,7 @@ def main() -> None:
         for rank, cost in enumerate(sorted(costs, key=ShapeCost.compute_nanos_per_row, reverse=True)):
             flink_text = ""
             if rank < arguments.flink:
-                flink_text = f"{run_tuned_flink(write_job(root, cost.shape), heap_gib=4).cpu_seconds:.1f}"
+                flink_text = f"{run_flink(write_job(root, cost.shape), 'tuned', heap_gib=4).cpu_seconds:.1f}"
             print(
                 f"| {cost.shape.format_name()} | {cost.group_count} | {cost.cpu_seconds:.2f} "
                 f"| {cost.compute_nanos_per_row():.0f} | {flink_text} |",
