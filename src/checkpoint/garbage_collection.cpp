@@ -5,6 +5,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/table_snapshots.h"
 
 namespace lockstep {
 namespace {
@@ -67,7 +68,10 @@ void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const 
   for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job_id))) {
     if (object.key >= manifest_key) continue;
     // So only the first checkpoint of a definition lists the others.
-    if (GetDefinitionKey(object.key) == manifest.definition().key()) DeleteEarlierDefinitions(store, job_id, manifest);
+    if (GetDefinitionKey(object.key) == manifest.definition().key()) {
+      DeleteEarlierDefinitions(store, job_id, manifest);
+      DeleteUnreferencedSnapshots(store, job_id, manifest);
+    }
     store.Delete(object.key);
   }
 }
@@ -78,8 +82,11 @@ void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job
     // The key of an interrupted restore's marker extends that of the manifest.
     if (object.key < first_later_key && !object.key.starts_with(job.manifest_key())) store.Delete(object.key);
   }
-  if (proto::Manifest record; ReadStoredMessage(store, job.manifest_key(), record))
-    DeleteEarlierDefinitions(store, job.job_id(), record);
+  proto::Manifest record;
+  if (!ReadStoredMessage(store, job.manifest_key(), record)) return;
+  DeleteEarlierDefinitions(store, job.job_id(), record);
+  // A job without a checkpoint of its own may import the snapshots of another savepoint.
+  if (record.checkpoint_id() != job.restored_checkpoint_id()) DeleteUnreferencedSnapshots(store, job.job_id(), record);
 }
 
 void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted) {

@@ -8,6 +8,7 @@
 #include "checkpoint/query_records.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/table_snapshots.h"
 #include "common/error.h"
 #include "connectors/table_snapshot.h"
 
@@ -18,17 +19,6 @@ constexpr const char* kSavepointKey = "savepoint";
 constexpr const char* kReplacedSuffix = "-replaced";  // Of an empty object that is deleted with its manifest.
 constexpr int kMaxCopyAttemptCount = 8;
 constexpr size_t kCopyBufferBytes = size_t{512} << 20;
-
-std::set<std::string> ListSnapshotObjects(const proto::Manifest& manifest) {
-  std::set<std::string> keys;
-  if (manifest.has_before_change()) keys = ListSnapshotObjects(manifest.before_change());
-  for (const proto::TablePartitions& table : manifest.tables()) {
-    for (const PartitionInfo& partition : GetPartitions(manifest, table.table_index())) {
-      std::ranges::copy(ListSnapshotKeys(partition.descriptor), std::inserter(keys, keys.end()));
-    }
-  }
-  return keys;
-}
 
 void CopySnapshotObjects(ObjectStore& source, ObjectStore& destination, const proto::Manifest& manifest) {
   for (const std::string& key : ListSnapshotObjects(manifest))

@@ -27,6 +27,16 @@ void SnapshotStore::AttachJobStore(std::shared_ptr<ObjectStore> store) {
   store_ = std::move(store);
 }
 
+void SnapshotStore::RaiseKeyPrefix(const std::string& key_prefix) {
+  const std::scoped_lock lock(mutex_);
+  if (key_prefix > key_prefix_) key_prefix_ = key_prefix;
+}
+
+std::string SnapshotStore::GetKeyPrefix() {
+  const std::scoped_lock lock(mutex_);
+  return key_prefix_;
+}
+
 std::shared_ptr<ObjectStore> SnapshotStore::GetStore() {
   const std::scoped_lock lock(mutex_);
   if (!store_) store_ = OpenTemporaryStore();

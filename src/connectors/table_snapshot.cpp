@@ -34,9 +34,9 @@ Snapshot ParseDescriptor(const std::string& descriptor) {
   return snapshot;
 }
 
-std::string ComputeObjectKey(std::string_view bytes) {
+std::string HashContent(std::string_view bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return fmt::format("snapshots/{:016x}{:016x}", hash.high64, hash.low64);
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
 struct SnapshotChunk : RecordChunk {
@@ -110,8 +110,10 @@ class SnapshotSession final : public SourceSession {
 
 }  // namespace
 
-TableSnapshotWriter::TableSnapshotWriter(ObjectStore& store, uint64_t layout_hash)
-    : store_(store), descriptor_(fmt::format("{}{}", kDescriptorPrefix, layout_hash)) {}
+TableSnapshotWriter::TableSnapshotWriter(ObjectStore& store, std::string key_prefix, uint64_t layout_hash)
+    : store_(store),
+      key_prefix_(std::move(key_prefix)),
+      descriptor_(fmt::format("{}{}", kDescriptorPrefix, layout_hash)) {}
 
 void TableSnapshotWriter::AppendLine(std::string_view line) {
   LOCKSTEP_CHECK(line.ends_with('\n') && line.size() <= kMaxRecordSize, "a line has {} bytes", line.size());
@@ -125,7 +127,7 @@ std::string TableSnapshotWriter::FinishSnapshot() && {
 
 void TableSnapshotWriter::WriteObject() {
   const std::string bytes = Compress(Codec::kZstd, lines_);
-  const std::string key = ComputeObjectKey(bytes);
+  const std::string key = key_prefix_ + HashContent(bytes);
   CreateObject(store_, key, bytes);
   descriptor_ += fmt::format(" {} {}", key, std::ranges::count(lines_, '\n'));
   lines_.clear();
@@ -141,7 +143,7 @@ std::vector<std::string> ListSnapshotKeys(const std::string& descriptor) {
 
 std::string ReadSnapshotObject(ObjectStore& store, const std::string& key) {
   std::optional<std::string> bytes = store.Read(key);
-  if (!bytes || ComputeObjectKey(*bytes) != key) {
+  if (!bytes || !key.ends_with(HashContent(*bytes))) {
     throw JobError("the object '{}', which has rows of a source table, is {}; restore it", key,
                    bytes ? "damaged" : "missing");
   }

@@ -9,7 +9,7 @@
 #include "store/object_store.h"
 
 // A source whose data can change copies its records into the job's store when it lists its only partition, so that
-// every attempt and every replay reads the same ones. The objects are named after their content, and are never deleted.
+// every attempt and every replay reads the same ones. An object's key ends with a hash of its content.
 // Functions that reach the store block, and throw as it does.
 namespace lockstep {
 
@@ -17,7 +17,7 @@ namespace lockstep {
 class TableSnapshotWriter {
  public:
   // `layout_hash` identifies how the lines must be decoded. `store` must outlive the writer.
-  TableSnapshotWriter(ObjectStore& store, uint64_t layout_hash);
+  TableSnapshotWriter(ObjectStore& store, std::string key_prefix, uint64_t layout_hash);
 
   // `line` is one record, and ends with its only line feed.
   void AppendLine(std::string_view line);
@@ -29,6 +29,7 @@ class TableSnapshotWriter {
   void WriteObject();
 
   ObjectStore& store_;
+  const std::string key_prefix_;
   std::string descriptor_;
   std::string lines_;
 };

@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/table_snapshots.h"
 #include "cluster/backoff.h"
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/partition_discovery.h"
@@ -34,7 +35,7 @@ struct PreparedJob {
 };
 
 // Reads the manifest if `job` lacks it, and writes one under `new_key` if it is out of date. Blocks.
-PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, LoadedJob job,
+PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, LoadedJob job, const std::string& job_id,
                        const std::string& manifest_key, const std::string& new_key, Environment& environment,
                        Duration start_time) {
   proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
@@ -46,6 +47,7 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
                                              environment.GetMonotonicTime() - start_time);
   };
   open_monitors();  // They observe the other tables while the listing of one blocks.
+  job.plan->connectors.snapshot_store->RaiseKeyPrefix(GetSnapshotKeyPrefix(job_id, manifest.checkpoint_id()));
   UpdatePartitions(job.plan, manifest, environment);
   open_monitors();
   const bool has_new_manifest = manifest.SerializeAsString() != stored_bytes;
@@ -103,9 +105,9 @@ void JobCoordinator::PrepareAttempt() {
   if (!needs_listing_) return job_.manifest != nullptr ? ClaimSinks() : LoadManifest();
   const std::string new_key = log_.IssueManifestKey(GetRecord().job_id());
   attempt_scope_.RunBlocking(
-      [store = context_.store, plan_provider = context_.plan_provider, job = job_, key = GetRecord().manifest_key(),
-       new_key, &environment = context_.environment, start_time = creation_time_] {
-        return PrepareJob(*store, plan_provider, job, key, new_key, environment, start_time);
+      [job_id = GetRecord().job_id(), store = context_.store, plan_provider = context_.plan_provider, job = job_,
+       key = GetRecord().manifest_key(), new_key, &environment = context_.environment, start_time = creation_time_] {
+        return PrepareJob(*store, plan_provider, job, job_id, key, new_key, environment, start_time);
       },
       [this, new_key](PreparedJob prepared) {
         job_ = std::move(prepared.job);

@@ -118,7 +118,8 @@ class JdbcSource final : public Source {
   std::string TakeSnapshot() const {
     PostgresConnection connection(options_.endpoint, options_.description);
     const PostgresTable table = DescribePostgresTable(connection, options_);
-    TableSnapshotWriter writer(*snapshot_store_->GetStore(), ComputeLayoutHash(options_.columns));
+    TableSnapshotWriter writer(*snapshot_store_->GetStore(), snapshot_store_->GetKeyPrefix(),
+                               ComputeLayoutHash(options_.columns));
     const std::string statement =
         fmt::format("COPY ({} WHERE {} {}) TO STDOUT", table.FormatSelect(), scan_condition_, FormatOrderClause(table));
     connection.CopyOut(statement, [&](std::string_view line) {

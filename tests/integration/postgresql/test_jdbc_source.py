@@ -54,7 +54,7 @@ def test_resume_savepoint_and_replay_see_the_rows_of_the_first_start(tmp_path, d
         job.wait_for_checkpoints(3)
         job.stop()
     run_lockstep(tmp_path, "savepoint", "create", "saved")
-    (snapshot_path,) = (tmp_path / ".lockstep/snapshots").iterdir()
+    (snapshot_path,) = tmp_path.glob(".lockstep/snapshots/*/[0-9]*")
     snapshot_path.write_bytes(snapshot_path.read_bytes()[:-1])
     assert "is damaged" in run_lockstep(tmp_path, "verify", "job.sql", expected_status=FAILED_STATUS).stderr
 
@@ -68,6 +68,30 @@ def test_resume_savepoint_and_replay_see_the_rows_of_the_first_start(tmp_path, d
     run_lockstep(tmp_path, "diff", "job.sql", "expected", "--store", "restored", "--all-windows")
     run_lockstep(tmp_path, "reference", "job.sql", "--store", "restored", "--output-directory", "replayed")
     assert read_committed_rows(tmp_path / "replayed") == expected_rows
+
+
+def test_copies_of_a_failed_start_and_of_a_replaced_table_are_deleted(tmp_path, database):
+    def write_sql(table_name):
+        write_copy_job(tmp_path, database.get_table_options(table_name), FILE_SINK)
+        with (tmp_path / "job.sql").open("a") as file:
+            file.write("""CREATE TABLE ticks (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '99');
+                CREATE TABLE discarded WITH ('connector' = 'blackhole') AS SELECT * FROM ticks;""")
+
+    def list_snapshots():
+        return set(tmp_path.glob(".lockstep/snapshots/*/[0-9]*"))
+
+    database.execute_sql("CREATE TABLE charges (id, amount) AS VALUES (5000000000, 1)")
+    write_sql("charges")
+    run_lockstep(tmp_path, "run", "job.sql", "--checkpoint-interval", "1h", expected_status=FAILED_STATUS)
+    database.execute_sql("UPDATE charges SET id = 1; CREATE TABLE refunds (id, amount) AS VALUES (2, 1)")
+    for table_name in ("charges", "refunds"):
+        (old_path,) = list_snapshots()
+        write_sql(table_name)
+        with RunningJob(tmp_path, "--allow-changes") as job:
+            job.wait_until(lambda path=old_path: not path.exists(), "the deletion of the earlier copy")
+            job.stop()
+        assert len(list_snapshots()) == 1
+    run_lockstep(tmp_path, "savepoint", "create", "saved")
 
 
 def test_cluster_copies_a_table_of_several_objects_and_stores_no_password(tmp_path, database):

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <set>
+
+#include "checkpoint/manifest.h"
+
+// The life cycle of the objects of connectors/table_snapshot.h.
+namespace lockstep {
+
+// Returns the start of the keys of the snapshots that are taken for a manifest with `checkpoint_id`.
+std::string GetSnapshotKeyPrefix(std::string_view job_id, uint64_t checkpoint_id);
+
+std::set<std::string> ListSnapshotObjects(const proto::Manifest& manifest);
+
+// Deletes the job's snapshots that were taken before the saved checkpoint `manifest`, unless it refers to them. A
+// later checkpoint refers only to its snapshots and to those with greater keys. Blocks.
+void DeleteUnreferencedSnapshots(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest);
+
+}  // namespace lockstep
