@@ -15,6 +15,7 @@
 #include "connectors/generator/generator_source.h"
 #include "connectors/jdbc/jdbc_connector.h"
 #include "connectors/kafka/kafka_connector.h"
+#include "plan/connector_traits.h"
 #include "plan/lookback.h"
 #include "plan/partition_keys.h"
 
@@ -137,6 +138,11 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
       options.GetBool(kTrustStartKey, false);
     }
     if (is_sink) {
+      if (GetConnectorTraits(*table).has_change_events) {
+        throw PlanError(table->location,
+                        "table '{}' is a sink, but 'debezium-json' can only be read; write updates with 'upsert-kafka'",
+                        table->name);
+      }
       connectors.sinks[table_index] = CreateConnector(ListSinkFactories(), "sink", context);
       AcknowledgeGaps(options, {});  // Validates the option.
       options.GetInteger(kSkipDueResultsKey, 0);

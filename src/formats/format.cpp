@@ -4,6 +4,7 @@
 
 #include "formats/avro/avro_format.h"
 #include "formats/csv/csv_format.h"
+#include "formats/json/debezium_format.h"
 #include "formats/json/json_format.h"
 #include "formats/parquet/parquet_format.h"
 #include "formats/raw/raw_format.h"
@@ -41,6 +42,7 @@ bool IsFileTable(OptionReader& options) { return options.FindString("connector")
 std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::string& option_prefix,
                                            const Schema& schema, OptionReader& options) {
   if (name == "json") return CreateJsonFormat(option_prefix, schema, options);
+  if (name == "debezium-json") return CreateDebeziumFormat(option_prefix, schema, options);
   if (name == "csv") return CreateCsvFormat(option_prefix, schema, options);
   if (name == "raw") return CreateRawFormat(option_prefix, schema, options);
   if (name == "avro") return CreateAvroFormat(option_prefix, schema, options);
@@ -48,7 +50,7 @@ std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::s
   if (name == "parquet") return CreateParquetFormat(option_prefix, schema, options);
   throw PlanError(options.table().location,
                   "table '{}' has the format '{}'; the supported formats are 'json', 'csv', 'raw', 'avro', "
-                  "'avro-confluent' and 'parquet'",
+                  "'avro-confluent', 'debezium-json' and 'parquet'",
                   options.table().name, name);
 }
 

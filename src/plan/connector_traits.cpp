@@ -20,8 +20,12 @@ ConnectorTraits GetConnectorTraits(const TableDefinition& table) {
       {"kafka", {.has_location = true, .has_topics = true}},
       {"print", {.prints_rows = true, .accepts_any_update = true}},
       {"upsert-kafka", {.has_location = true, .upserts_rows = true, .is_changelog = true, .has_topics = true}}};
-  const auto entry = kTraits.find(OptionReader(table).FindString("connector").value_or(""));
-  return entry != kTraits.end() ? entry->second : ConnectorTraits{};
+  OptionReader options(table);
+  const auto entry = kTraits.find(options.FindString("connector").value_or(""));
+  ConnectorTraits traits = entry != kTraits.end() ? entry->second : ConnectorTraits{};
+  traits.has_change_events =
+      options.FindString("format") == "debezium-json" || options.FindString("value.format") == "debezium-json";
+  return traits;
 }
 
 }  // namespace lockstep

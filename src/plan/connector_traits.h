@@ -9,11 +9,15 @@ struct ConnectorTraits {
   bool has_location = false;  // Its options name data outside the job, which another table can name too.
   bool upserts_rows = false;  // If the table has a PRIMARY KEY, a written row replaces the earlier one with its key.
   bool is_changelog = false;  // It needs a PRIMARY KEY, and the rows that it reads update and delete earlier ones.
+  bool has_change_events = false;  // Its format says whether each record sets or deletes the row with its key.
   bool has_files = false;
   bool has_topics = false;  // Its records have append timestamps, and are read in append order by default.
   bool prints_rows = false;
   bool generates_rows = false;      // A column's declared length is the default of its option 'fields.NAME.length'.
   bool accepts_any_update = false;  // It keeps no rows, so an updating result needs no key.
+
+  // The table then has plan/tombstone_column.h.
+  bool ReadsUpdates() const { return is_changelog || has_change_events; }
 };
 
 // Likewise for a format.

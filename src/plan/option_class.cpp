@@ -58,7 +58,9 @@ const std::vector<Rule> kConnectorRules = {
 // Without the prefix 'key.' or 'value.'.
 const std::vector<Rule> kFormatRules = {
     // These decide only whether a record fails the job.
-    {kHarmless, {"csv.ignore-parse-errors", "json.fail-on-missing-field", "json.ignore-parse-errors"}},
+    {kHarmless,
+     {"csv.ignore-parse-errors", "debezium-json.ignore-parse-errors", "json.fail-on-missing-field",
+      "json.ignore-parse-errors"}},
     {kHarmless,
      {"avro.codec", "avro-confluent.basic-auth.*", "avro-confluent.bearer-auth.*", "avro-confluent.schema-registry.url",
       "avro-confluent.ssl.*", "avro-confluent.url", "json.decode.json-parser.enabled"}},
@@ -67,11 +69,27 @@ const std::vector<Rule> kFormatRules = {
       "parquet.page.size", "parquet.utc-timezone"}},
     {kResult, {"parquet.timestamp.time.unit", "parquet.write.int64.timestamp"}},
     {kResult,
-     {"avro.encoding", "avro.timestamp_mapping.legacy", "avro-confluent.schema",
-      "avro-confluent.schema-registry.schema", "avro-confluent.schema-registry.subject", "avro-confluent.subject",
-      "csv.allow-comments", "csv.array-element-delimiter", "csv.disable-quote-character", "csv.escape-character",
-      "csv.field-delimiter", "csv.null-literal", "csv.quote-character", "csv.write-bigdecimal-in-scientific-notation",
-      "json.encode.*", "json.map-null-key.*", "json.timestamp-format.standard", "raw.charset", "raw.endianness"}},
+     {"avro.encoding",
+      "avro.timestamp_mapping.legacy",
+      "avro-confluent.schema",
+      "avro-confluent.schema-registry.schema",
+      "avro-confluent.schema-registry.subject",
+      "avro-confluent.subject",
+      "csv.allow-comments",
+      "csv.array-element-delimiter",
+      "csv.disable-quote-character",
+      "csv.escape-character",
+      "csv.field-delimiter",
+      "csv.null-literal",
+      "csv.quote-character",
+      "csv.write-bigdecimal-in-scientific-notation",
+      "debezium-json.schema-include",
+      "debezium-json.timestamp-format.standard",
+      "json.encode.*",
+      "json.map-null-key.*",
+      "json.timestamp-format.standard",
+      "raw.charset",
+      "raw.endianness"}},
 };
 
 const std::vector<Rule> kSettingRules = {

@@ -1,4 +1,4 @@
-"""Runs a SQL job on unmodified Flink with Kafka, JDBC, Avro and Parquet, on loopback."""
+"""Runs a SQL job on unmodified Flink with Kafka, JDBC, Avro, Parquet and Protobuf, on loopback."""
 
 import subprocess
 from pathlib import Path
@@ -14,6 +14,7 @@ PARQUET_ARTIFACTS = (
     "org.apache.hadoop:hadoop-client-api:3.4.2",
     "org.apache.hadoop:hadoop-client-runtime:3.4.2",
 )
+PROTOBUF_ARTIFACTS = ("org.apache.flink:flink-protobuf:2.2.0", "com.google.protobuf:protobuf-java:4.32.1")
 HOST_OPTIONS = (
     "rest.bind-address",
     "rest.address",
@@ -21,6 +22,14 @@ HOST_OPTIONS = (
     "taskmanager.bind-host",
     "taskmanager.host",
 )
+
+
+def compile_protobuf_classes(proto_path: Path, class_directory: Path) -> None:
+    """A FlinkJob loads them if `class_directory` is `classes` beside its SQL file."""
+    subprocess.run(["protoc", f"--java_out={class_directory}", f"-I{proto_path.parent}", proto_path], check=True)
+    library = run_installer("install_maven_artifact.sh", PROTOBUF_ARTIFACTS[1])
+    compiler = run_installer("install_jdk.sh") / "bin/javac"
+    subprocess.run([compiler, "-nowarn", "-cp", f"{library}/*", *class_directory.rglob("*.java")], check=True)
 
 
 class FlinkJob:
@@ -38,11 +47,12 @@ class FlinkJob:
         if savepoint is not None:
             options["execution.state-recovery.path"] = savepoint
         directories = [run_installer("install_flink.sh") / "stock"]
-        artifacts = ARTIFACTS + (PARQUET_ARTIFACTS if "'parquet'" in sql_path.read_text() else ())
+        artifacts: tuple[str, ...] = ARTIFACTS + (PARQUET_ARTIFACTS if "'parquet'" in sql_path.read_text() else ())
+        artifacts += PROTOBUF_ARTIFACTS if "'protobuf'" in sql_path.read_text() else ()
         directories += [run_installer("install_maven_artifact.sh", artifact) for artifact in artifacts]
         if "'jdbc'" in sql_path.read_text():
             directories.append(run_installer("install_maven_dependencies.sh", "flink-jdbc", JDBC_CONNECTOR_VERSION))
-        class_path = ":".join(f"{directory}/*" for directory in directories)
+        class_path = ":".join(f"{directory}/*" for directory in directories) + f":{sql_path.parent}/classes"
         command = [
             str(run_installer("install_jdk.sh") / "bin/java"),
             *(("-Xmx8g", "-XX:+UseParallelGC") if is_timed else ("-Xmx2g", "-XX:TieredStopAtLevel=1")),

@@ -1,22 +1,22 @@
 #include "connectors/filesystem/file_table.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "connectors/filesystem/bulk_file_reader.h"
 #include "connectors/filesystem/content_hasher.h"
 #include "connectors/format_chunk_decoder.h"
 #include "expression/row_evaluator.h"
+#include "formats/json/debezium_format.h"
 
 namespace lockstep {
 namespace {
 
-void ValidateMetadata(const TableDefinition& table) {
+void ValidateMetadata(const TableDefinition& table, size_t partition_column_count) {
   static const std::map<std::string, DataType> kTypes = {{"file.path", {TypeKind::kString}},
                                                          {"file.name", {TypeKind::kString}},
                                                          {"file.size", {TypeKind::kBigInt}},
                                                          {"file.modification-time", {TypeKind::kTimestampLtz, 3}}};
-  for (const MetadataColumn& column : table.metadata_columns) {
+  for (const MetadataColumn& column : std::span(table.metadata_columns).subspan(partition_column_count)) {
     const auto type = kTypes.find(column.key);
     if (type == kTypes.end()) {
       throw PlanError(table.location,
@@ -105,19 +105,30 @@ class FileChunkDecoder final : public FormatChunkDecoder {
 
 FileTable::FileTable(const ConnectorContext& context)
     : listing_(context), partitioning_(ReadFilePartitioning(context.options, /*is_source=*/true)) {
-  ValidateMetadata(*context.table);
   TableDefinition table = *context.table;
   decoded_indexes_.resize(table.physical_columns.size() + table.metadata_columns.size());
-  std::iota(decoded_indexes_.begin(), decoded_indexes_.end(), 0);
-  int decoded_index = 0;
-  for (const int index : partitioning_.payload_indexes) decoded_indexes_[index] = decoded_index++;
-  for (const int index : partitioning_.key_indexes) decoded_indexes_[index] = decoded_index++;
-  for (const int index : context.used_columns) used_columns_.push_back(decoded_indexes_[index]);
-
+  std::vector<int> payload_indexes = partitioning_.payload_indexes;
+  std::vector<int> metadata_indexes = partitioning_.key_indexes;
   table.physical_columns = partitioning_.payload_columns;
-  auto position = table.metadata_columns.begin();
+  table.metadata_columns.clear();
   for (const Field& column : partitioning_.key_columns)
-    position = table.metadata_columns.insert(position, {.name = column.name, .type = column.type}) + 1;
+    table.metadata_columns.push_back({.name = column.name, .type = column.type});
+  const std::vector<int> format_metadata = ListFormatMetadata(*context.table);
+  for (auto index = static_cast<int>(context.table->physical_columns.size());
+       const MetadataColumn& column : context.table->metadata_columns) {
+    if (std::ranges::count(format_metadata, index) != 0) {
+      table.physical_columns.push_back({column.name, column.type});
+      payload_indexes.push_back(index++);
+    } else {
+      table.metadata_columns.push_back(column);
+      metadata_indexes.push_back(index++);
+    }
+  }
+  ValidateMetadata(table, partitioning_.key_columns.size());
+  int decoded_index = 0;
+  for (const int index : payload_indexes) decoded_indexes_[index] = decoded_index++;
+  for (const int index : metadata_indexes) decoded_indexes_[index] = decoded_index++;
+  for (const int index : context.used_columns) used_columns_.push_back(decoded_indexes_[index]);
   for (ExpressionPtr* expression : {&table.watermark, &table.event_time}) {
     if (!*expression) continue;
     *expression = ReplaceColumns(*expression, [&](const Expression& column) {

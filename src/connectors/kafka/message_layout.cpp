@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "formats/json/debezium_format.h"
+
 namespace lockstep {
 namespace {
 
@@ -59,6 +61,7 @@ PayloadLayout ReadValuePart(OptionReader& options, const PayloadLayout& key) {
   if (value_format && options.FindString("format")) options.RefuseOption("format", "'value.format' is given too");
   const std::string name = value_format ? *value_format : options.GetRequiredString("format");
   value.format = CreateFormat(name, fmt::format("{}{}.", value_format ? "value." : "", name), schema, options);
+  std::ranges::copy(ListFormatMetadata(options.table()), std::back_inserter(value.column_indexes));
   return value;
 }
 

@@ -31,18 +31,22 @@ class JsonFormat final : public Format {
 
   std::unique_ptr<Encoder> CreateEncoder() const override { return CreateJsonEncoder(schema_, options_); }
 
-  bool HasCarriageReturnLines(std::string_view payload) const override {
-    for (size_t index = payload.find('\r'); index != std::string_view::npos; index = payload.find('\r', index)) {
-      index = payload.find_first_not_of(" \t\r", index);
-      if (index != std::string_view::npos && (payload[index] == '{' || payload[index] == '[')) return true;
-    }
-    return false;
-  }
+  bool HasCarriageReturnLines(std::string_view payload) const override { return HasJsonAfterCarriageReturn(payload); }
 
  private:
   Schema schema_;
   JsonOptions options_;
 };
+
+}  // namespace
+
+bool HasJsonAfterCarriageReturn(std::string_view payload) {
+  for (size_t index = payload.find('\r'); index != std::string_view::npos; index = payload.find('\r', index)) {
+    index = payload.find_first_not_of(" \t\r", index);
+    if (index != std::string_view::npos && (payload[index] == '{' || payload[index] == '[')) return true;
+  }
+  return false;
+}
 
 void ValidateMapKeys(const Schema& fields, const TableDefinition& table) {
   for (const Field& field : fields) {
@@ -53,8 +57,6 @@ void ValidateMapKeys(const Schema& fields, const TableDefinition& table) {
     ValidateMapKeys(field.type.fields, table);
   }
 }
-
-}  // namespace
 
 std::shared_ptr<const Format> CreateJsonFormat(const std::string& option_prefix, const Schema& schema,
                                                OptionReader& options) {

@@ -180,6 +180,14 @@ Row JsonParser::ConvertMap(const DataType& type) {
 std::optional<Value> JsonParser::ConvertScalar(const DataType& type) {
   const JsonToken token = tokenizer_.token();
   const std::string_view text = tokenizer_.text();
+  if (options_.converts_tree && type.kind != TypeKind::kString &&
+      (token == JsonToken::kBeginObject || token == JsonToken::kBeginArray)) {
+    tokenizer_.SkipChildren();
+    return type.kind == TypeKind::kBoolean ? std::optional(Value{false}) : std::nullopt;
+  }
+  if (options_.converts_tree && type.kind == TypeKind::kFloat && token == JsonToken::kFraction && !has_decimal_) {
+    return Value{double{static_cast<float>(*ParseDouble(text))}};
+  }
   switch (type.kind) {
     case TypeKind::kString:
       if (token != JsonToken::kBeginObject && token != JsonToken::kBeginArray) return Value{std::string(text)};

@@ -22,6 +22,8 @@ class JsonParser final : public RecordParser {
   // than `max_depth`, or is not consumed whole.
   const char* ParseValue(std::string_view input, const DataType& type, size_t max_depth, Value& value);
 
+  bool has_decimal() const { return has_decimal_; }
+
  private:
   // Each converts the value at the current token, and leaves the tokenizer at its last token.
   Value ConvertNullable(const DataType& type);

@@ -105,7 +105,7 @@ ScanRelation DeclareStoredColumns(const CreateTableStatement& statement, TableDe
       scan.columns.push_back({column.name.text, declared.type, declared.is_not_null, declared.GetConstraints()});
     }
   }
-  if (GetConnectorTraits(table).is_changelog) {
+  if (GetConnectorTraits(table).ReadsUpdates()) {
     const std::string name(kTombstoneColumn);
     table.metadata_columns.push_back({name, name, {TypeKind::kBoolean}, /*is_virtual=*/true});
     scan.stored_indexes.push_back(static_cast<int>(scan.columns.size()));

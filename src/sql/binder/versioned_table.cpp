@@ -50,7 +50,7 @@ Versions FindVersions(const RelationPtr& relation, SqlLocation location) {
     }
     TemporalCondition condition{.right_time = scan->table->event_time};
     for (const int column : scan->primary_key) condition.primary_key.push_back(relation->MakeReference(column));
-    if (GetConnectorTraits(*scan->table).is_changelog) {
+    if (GetConnectorTraits(*scan->table).ReadsUpdates()) {
       const size_t stored_count = scan->table->physical_columns.size() + scan->table->metadata_columns.size();
       condition.is_tombstone = relation->MakeReference(static_cast<int>(stored_count) - 1);
     }

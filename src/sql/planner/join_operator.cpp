@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/connector_traits.h"
 #include "sql/planner/cross_comparison.h"
 #include "sql/planner/stream.h"
 #include "sql/relation/condition_normalization.h"
@@ -54,12 +55,12 @@ std::optional<ShiftedTime> MatchShiftedTime(const ExpressionPtr& expression, Sql
   return ShiftedTime{columns[0], value.Get<Timestamp>().millis};
 }
 
-// Whether the scan below `node` outputs metadata besides its tombstone flag.
-bool ReadsMetadata(const LogicalNode& node) {
+// Whether the scan below `node` reads upserts, and outputs metadata besides its tombstone flag.
+bool ReadsUpsertMetadata(const LogicalNode& node) {
   const auto* scan = std::get_if<ScanNode>(&node.operation);
-  if (scan == nullptr) return ReadsMetadata(*node.inputs[0]);
+  if (scan == nullptr) return ReadsUpsertMetadata(*node.inputs[0]);
   const auto is_metadata = [&](const FieldPath& path) { return path[0] >= std::ssize(scan->table->physical_columns); };
-  return std::ranges::count_if(scan->fields, is_metadata) > 1;
+  return GetConnectorTraits(*scan->table).is_changelog && std::ranges::count_if(scan->fields, is_metadata) > 1;
 }
 
 class JoinBuilder {
@@ -94,7 +95,7 @@ class JoinBuilder {
     if (temporal.keeps_last) node.version_rule = VersionRule::kKeepLast;
     if (temporal.is_tombstone) {
       node.tombstone_column = temporal.is_tombstone->column_index - left_.column_count();
-      if (ReadsMetadata(*right_.node)) node.version_rule = VersionRule::kNormalized;
+      if (ReadsUpsertMetadata(*right_.node)) node.version_rule = VersionRule::kNormalized;
     }
     ValidateTemporalKeys(temporal);
     PlannedStream stream = CreateOperator(std::move(node), std::nullopt);

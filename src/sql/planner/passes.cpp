@@ -76,10 +76,11 @@ void ValidateClockChanges(const LogicalNode& node) {
 
 void RefuseUpdatingScans(const LogicalNode& node, SqlLocation location) {
   if (const auto* scan = std::get_if<ScanNode>(&node.operation);
-      scan != nullptr && GetConnectorTraits(*scan->table).is_changelog) {
+      scan != nullptr && GetConnectorTraits(*scan->table).ReadsUpdates()) {
     throw PlanError(location,
-                    "the rows of the 'upsert-kafka' table '{}' update, so a query can read it only with FOR "
+                    "the rows of the '{}' table '{}' update, so a query can read it only with FOR "
                     "SYSTEM_TIME AS OF",
+                    GetConnectorTraits(*scan->table).is_changelog ? "upsert-kafka" : "debezium-json",
                     scan->table->name);
   }
   const auto* join = std::get_if<TemporalJoinNode>(&node.operation);

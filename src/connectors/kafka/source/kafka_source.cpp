@@ -33,7 +33,9 @@ class KafkaSource final : public Source {
         layout_(ReadMessageLayout(context.options)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kAppend)) {
-    for (const MetadataColumn& column : table_->metadata_columns) ResolveMetadataKey(*table_, column);
+    for (size_t index = table_->physical_columns.size(); const MetadataColumn& column : table_->metadata_columns) {
+      if (std::ranges::count(layout_.value.column_indexes, index++) == 0) ResolveMetadataKey(*table_, column);
+    }
     context.options.GetInteger("scan.parallelism", 1);
   }
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "formats/format.h"
+
+namespace lockstep {
+
+// Returns the indexes, in the stored row of `table`, of the metadata columns that its format provides.
+std::vector<int> ListFormatMetadata(const TableDefinition& table);
+
+// As CreateFormat. The rows of its decoders have the columns of ListFormatMetadata after those of `schema`.
+std::shared_ptr<const Format> CreateDebeziumFormat(const std::string& option_prefix, const Schema& schema,
+                                                   OptionReader& options);
+
+}  // namespace lockstep
