@@ -50,7 +50,7 @@ std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::s
   if (name == "parquet") return CreateParquetFormat(option_prefix, schema, options);
   throw PlanError(options.table().location,
                   "table '{}' has the format '{}'; the supported formats are 'json', 'csv', 'raw', 'avro', "
-                  "'avro-confluent', 'debezium-json' and 'parquet'",
+                  "'avro-confluent', 'debezium-json', 'parquet' and, in Kafka, 'protobuf'",
                   options.table().name, name);
 }
 

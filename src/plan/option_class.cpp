@@ -67,6 +67,9 @@ const std::vector<Rule> kFormatRules = {
     {kHarmless,
      {"parquet.batch-size", "parquet.block.size", "parquet.compression", "parquet.enable.dictionary",
       "parquet.page.size", "parquet.utc-timezone"}},
+    // Like an Avro schema, a message type may evolve.
+    {kHarmless, {"protobuf.descriptor-file", "protobuf.ignore-parse-errors"}},
+    {kResult, {"protobuf.message-class-name", "protobuf.read-default-values", "protobuf.write-null-string-literal"}},
     {kResult, {"parquet.timestamp.time.unit", "parquet.write.int64.timestamp"}},
     {kResult,
      {"avro.encoding",

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "formats/json/debezium_format.h"
+#include "formats/protobuf/protobuf_format.h"
 
 namespace lockstep {
 namespace {
@@ -20,7 +21,15 @@ std::vector<std::string> ReadList(OptionReader& options, const std::string& key)
   return items;
 }
 
-PayloadLayout ReadKeyPart(OptionReader& options) {
+std::shared_ptr<const Format> CreateMessageFormat(const std::string& name, std::string_view part_prefix,
+                                                  const Schema& schema, OptionReader& options,
+                                                  const std::filesystem::path& working_directory) {
+  const std::string option_prefix = fmt::format("{}{}.", part_prefix, name);
+  return name == "protobuf" ? CreateProtobufFormat(option_prefix, schema, options, working_directory)
+                            : CreateFormat(name, option_prefix, schema, options);
+}
+
+PayloadLayout ReadKeyPart(OptionReader& options, const std::filesystem::path& working_directory) {
   const std::optional<std::string> format_name = options.FindString("key.format");
   const std::vector<std::string> field_names = ReadList(options, "key.fields");
   const std::string prefix = options.FindString("key.fields-prefix").value_or("");
@@ -40,11 +49,12 @@ PayloadLayout ReadKeyPart(OptionReader& options) {
     key.column_indexes.push_back(static_cast<int>(column - columns.begin()));
     schema.push_back({name.substr(prefix.size()), column->type, column->is_not_null});
   }
-  key.format = CreateFormat(*format_name, fmt::format("key.{}.", *format_name), schema, options);
+  key.format = CreateMessageFormat(*format_name, "key.", schema, options, working_directory);
   return key;
 }
 
-PayloadLayout ReadValuePart(OptionReader& options, const PayloadLayout& key) {
+PayloadLayout ReadValuePart(OptionReader& options, const PayloadLayout& key,
+                            const std::filesystem::path& working_directory) {
   const bool includes_key = options.GetChoice("value.fields-include", {"ALL", "EXCEPT_KEY"}) == "ALL";
   if (includes_key && !options.FindString("key.fields-prefix").value_or("").empty()) {
     options.RefuseOption("key.fields-prefix", "it requires 'value.fields-include' = 'EXCEPT_KEY'");
@@ -60,16 +70,16 @@ PayloadLayout ReadValuePart(OptionReader& options, const PayloadLayout& key) {
   const std::optional<std::string> value_format = options.FindString("value.format");
   if (value_format && options.FindString("format")) options.RefuseOption("format", "'value.format' is given too");
   const std::string name = value_format ? *value_format : options.GetRequiredString("format");
-  value.format = CreateFormat(name, fmt::format("{}{}.", value_format ? "value." : "", name), schema, options);
+  value.format = CreateMessageFormat(name, value_format ? "value." : "", schema, options, working_directory);
   std::ranges::copy(ListFormatMetadata(options.table()), std::back_inserter(value.column_indexes));
   return value;
 }
 
 }  // namespace
 
-MessageLayout ReadMessageLayout(OptionReader& options) {
-  const PayloadLayout key = ReadKeyPart(options);
-  return {key, ReadValuePart(options, key)};
+MessageLayout ReadMessageLayout(OptionReader& options, const std::filesystem::path& working_directory) {
+  const PayloadLayout key = ReadKeyPart(options, working_directory);
+  return {key, ReadValuePart(options, key, working_directory)};
 }
 
 std::vector<std::string> ReadTopicNames(OptionReader& options) {

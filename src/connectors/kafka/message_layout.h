@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <vector>
 
@@ -16,7 +17,7 @@ struct MessageLayout {
 };
 
 // Reads 'format' or 'value.format', 'key.format', 'key.fields', 'key.fields-prefix' and 'value.fields-include'.
-MessageLayout ReadMessageLayout(OptionReader& options);
+MessageLayout ReadMessageLayout(OptionReader& options, const std::filesystem::path& working_directory = {});
 
 // Reads 'topic', a list separated by semicolons, and checks each name. The result is empty without the option.
 std::vector<std::string> ReadTopicNames(OptionReader& options);

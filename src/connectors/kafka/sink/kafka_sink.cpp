@@ -107,7 +107,7 @@ std::string ExtractMessageKey(std::string_view /*value*/, std::string_view attri
 
 std::shared_ptr<const Sink> CreateTopicSink(const ConnectorContext& context, bool upserts_rows) {
   const auto options = std::make_shared<const KafkaSinkOptions>(ReadSinkOptions(context));
-  const MessageLayout layout = ReadMessageLayout(context.options);
+  const MessageLayout layout = ReadMessageLayout(context.options, context.working_directory);
   CheckWritableMetadata(*context.table);
   return std::make_shared<Sink>(
       SinkProperties{.partitioner = options->partitioner,

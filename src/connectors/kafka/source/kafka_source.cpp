@@ -30,7 +30,7 @@ class KafkaSource final : public Source {
             std::make_shared<ConnectionContext>(ReadKafkaClientOptions(context.options, context.working_directory))),
         lister_(context.options),
         offsets_(CreateConsumerOffsets(context.options, connection_context_->options())),
-        layout_(ReadMessageLayout(context.options)),
+        layout_(ReadMessageLayout(context.options, context.working_directory)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kAppend)) {
     for (size_t index = table_->physical_columns.size(); const MetadataColumn& column : table_->metadata_columns) {
