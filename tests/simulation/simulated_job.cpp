@@ -97,7 +97,7 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
       workload_.plan.queries, [&](const Query& query) { return UsesAppendOrder(*query.root, workload_.connectors); });
   const bool has_timestamps = is_live && (has_archive || scheduler.DrawChance(0.75));
   const bool is_punctual = has_timestamps && scheduler.DrawChance(0.25);
-  JobConnectors connectors;
+  JobConnectors connectors{.snapshot_store = std::make_shared<SnapshotStore>()};
   for (const auto& [table_index, table] : workload_.tables) {
     connectors.sources[table_index] =
         CreatePacedSource(table, scheduler, {options.input_end_time, is_live, has_timestamps, {}, is_punctual});

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from background_process import RunningJob
-from connector_cases import load_topic_case
+from connector_cases import prepare_topic_case
 from event_jobs import read_audit, verify_job
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows, run_job
@@ -27,7 +27,8 @@ def write_join_job(directory, payments=FILES, rates=FILES, query=JOIN, sink=FILE
 
 @pytest.mark.parametrize("command", [["reference"], ["run", "--nodes", 2, "--parallelism", 2]])
 def test_rows_are_those_of_flink(tmp_path, kafka, driver, monkeypatch, command):
-    load_topic_case("debezium_join", tmp_path, kafka, driver, monkeypatch)
+    prepare_topic_case("debezium_join", tmp_path, kafka, driver, monkeypatch)
+    run_lockstep(tmp_path, "reference", "load.sql")
     run_lockstep(tmp_path, *command, "job.sql")
     expected_rows = read_committed_rows(tmp_path / "expected")
     assert len(expected_rows) == 2

@@ -5,14 +5,14 @@ import json
 import random
 
 import pytest
-from connector_cases import compile_descriptors, load_topic_case
+from connector_cases import compile_descriptors, prepare_topic_case
 from event_jobs import verify_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
 
 
 @pytest.fixture
 def case_directory(tmp_path, kafka, driver, monkeypatch):
-    load_topic_case("protobuf_messages", tmp_path, kafka, driver, monkeypatch)
+    prepare_topic_case("protobuf_messages", tmp_path, kafka, driver, monkeypatch)
     compile_descriptors(tmp_path)
     return tmp_path
 
@@ -23,6 +23,7 @@ def replace_sql(directory, old_text, new_text):
 
 @pytest.mark.parametrize("command", [["reference"], ["run", "--nodes", 2, "--parallelism", 2]])
 def test_rows_and_bytes_are_those_of_flink(case_directory, command):
+    run_lockstep(case_directory, "reference", "load.sql")
     run_lockstep(case_directory, *command, "job.sql")
     run_lockstep(case_directory, "reference", "dump.sql")
     expected_rows = read_committed_rows(case_directory / "expected")
@@ -48,6 +49,7 @@ def test_columnar_decoder_equals_the_library_on_mutated_messages(case_directory)
 
 
 def test_truncated_message_is_named(case_directory):
+    run_lockstep(case_directory, "reference", "load.sql")
     replace_sql(case_directory, "errors' = 'true'", "errors' = 'false'")
     message = run_lockstep(case_directory, "run", "job.sql", "--parallelism", 2, expected_status=FAILED_STATUS).stderr
     assert "partition 0, offset 6" in message
