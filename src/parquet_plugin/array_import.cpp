@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "expression/utf8.h"
 #include "types/calendar.h"
 #include "types/decimal.h"
 
@@ -141,18 +142,8 @@ class ScalarImporter {
     FillRows<StringRef>([&](int64_t row) {
       return StringRef::FromPaddedText({bytes + (offsets[row] - offsets[0]), bytes + (offsets[row + 1] - offsets[0])});
     });
-    if (type_.kind == kString) CheckUtf8({bytes, static_cast<size_t>(strings.total_values_length())});
-  }
-
-  void CheckUtf8(std::string_view all_bytes) const {
-    uint8_t bit_union = 0;
-    for (const char byte : all_bytes) bit_union |= static_cast<uint8_t>(byte);
-    if (bit_union < 0x80) return;
-    arrow::util::InitializeUTF8();
-    for (const StringRef& text : std::span(column_.data<StringRef>(), column_.size())) {
-      if (!arrow::util::ValidateUTF8(text.view()))
-        throw JobError("column '{}' has text that is not valid UTF-8; declare it as BYTES", name_);
-    }
+    if (type_.kind == kString && !IsAscii({bytes, static_cast<size_t>(strings.total_values_length())}))
+      CheckUtf8({column_.data<StringRef>(), column_.size()}, name_);
   }
 
   [[noreturn]] void ThrowOutOfRange(Int128 value, int scale) const {
@@ -167,6 +158,14 @@ class ScalarImporter {
 };
 
 }  // namespace
+
+void CheckUtf8(std::span<const StringRef> values, const std::string& name) {
+  arrow::util::InitializeUTF8();
+  for (const StringRef& text : values) {
+    if (!arrow::util::ValidateUTF8(text.view()))
+      throw JobError("column '{}' has text that is not valid UTF-8; declare it as BYTES", name);
+  }
+}
 
 bool CanImportScalars(const arrow::DataType& array_type, const DataType& type) {
   switch (array_type.id()) {

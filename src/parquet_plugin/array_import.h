@@ -6,6 +6,9 @@
 
 namespace lockstep {
 
+// Throws JobError, with the column's `name`, for an invalid string.
+void CheckUtf8(std::span<const StringRef> values, const std::string& name);
+
 // Whether ImportScalars converts arrays of `array_type` to `type`.
 bool CanImportScalars(const arrow::DataType& array_type, const DataType& type);
 

@@ -11,6 +11,7 @@
 #include <numeric>
 
 #include "parquet_plugin/array_import.h"
+#include "parquet_plugin/flat_column_reader.h"
 #include "parquet_plugin/plugin.h"
 #include "types/calendar.h"
 #include "types/nested_column.h"
@@ -83,7 +84,12 @@ class ParquetReader final : public BulkReader {
   int64_t GetRowCount() const override { return metadata_->num_rows(); }
   std::string SerializeFooter() const override { return metadata_->SerializeToString(); }
   bool IsAtRowGroupEnd() const override { return unread_row_count_ <= 0; }
-  size_t GetByteSize() const override { return memory_pool_.bytes_allocated(); }
+  size_t GetByteSize() const override {
+    size_t byte_size = memory_pool_.bytes_allocated();
+    for (const auto& [field, reader] : flat_readers_) byte_size += reader.GetByteSize();
+    return byte_size;
+  }
+
   void SkipRows(int64_t row_count) override { skipped_row_count_ = row_count; }
 
   Batch ReadRows(size_t max_bytes) override {
@@ -95,8 +101,8 @@ class ParquetReader final : public BulkReader {
         unread_row_count_ -= batch->num_rows();
         const int64_t skipped_count = std::min(skipped_row_count_, batch->num_rows());
         skipped_row_count_ -= skipped_count;
-        // The import advances the readers of INT96 values.
-        if (skipped_count > 0 && !int96_readers_.empty()) ImportBatch(*batch->Slice(0, skipped_count));
+        // The import advances the readers of INT96 values and of flat columns.
+        if (skipped_count > 0) ImportBatch(*batch->Slice(0, skipped_count));
         if (skipped_count < batch->num_rows()) return ImportBatch(*batch->Slice(skipped_count));
       }
       return Batch();
@@ -105,11 +111,11 @@ class ParquetReader final : public BulkReader {
 
  private:
   void OpenFile(RandomAccessInput input) {
-    parquet::ReaderProperties properties(&memory_pool_);
-    properties.enable_buffered_stream();  // Otherwise a whole row group is held in memory.
-    properties.set_buffer_size(kReadBufferSize);
-    properties.set_page_checksum_verification(true);
-    auto file = parquet::ParquetFileReader::Open(std::make_shared<InputFile>(std::move(input), errors_), properties);
+    properties_.enable_buffered_stream();  // Otherwise a whole row group is held in memory.
+    properties_.set_buffer_size(kReadBufferSize);
+    properties_.set_page_checksum_verification(true);
+    input_ = std::make_shared<InputFile>(std::move(input), errors_);
+    auto file = parquet::ParquetFileReader::Open(input_, properties_);
     metadata_ = file->metadata();
     // With the schema that PyArrow stores, Arrow would return dictionaries, views and other forms of the same values.
     if (const auto& entries = metadata_->key_value_metadata(); entries && entries->Contains("ARROW:schema")) {
@@ -157,6 +163,7 @@ class ParquetReader final : public BulkReader {
   bool OpenNextRowGroup(size_t batch_byte_count) {
     batches_.reset();
     int96_readers_.clear();
+    flat_readers_.clear();
     while (++row_group_index_ < metadata_->num_row_groups()) {
       const std::unique_ptr<parquet::RowGroupMetaData> group = metadata_->RowGroup(row_group_index_);
       if (group->num_rows() <= skipped_row_count_) {
@@ -173,16 +180,49 @@ class ParquetReader final : public BulkReader {
       unread_row_count_ = group->num_rows();
       const size_t row_size = std::max<int64_t>(byte_count / unread_row_count_, 1);
       file_->set_batch_size(std::clamp<size_t>(batch_byte_count / row_size, 1, kMaxBatchRowCount));
-      batches_ = GetResultValue(file_->GetRecordBatchReader({row_group_index_}, leaf_indexes_));
+      batches_ = GetResultValue(file_->GetRecordBatchReader({row_group_index_}, OpenFlatColumns(*group)));
       return true;
     }
     return false;
   }
 
+  // Returns the leaves that remain for Arrow's reader.
+  std::vector<int> OpenFlatColumns(const parquet::RowGroupMetaData& group) {
+    std::vector<int> other_indexes = leaf_indexes_;
+    for (const BoundField& field : fields_) {
+      if (field.stored == nullptr || field.type.IsNested()) continue;
+      const int index = field.stored->column_index;
+      const parquet::ColumnDescriptor& descriptor = *metadata_->schema()->Column(index);
+      const std::unique_ptr<parquet::ColumnChunkMetaData> chunk = group.ColumnChunk(index);
+      if (!FlatColumnReader::CanRead(descriptor, *chunk)) continue;
+      // The system's Snappy takes about half the time of Arrow's.
+      const bool is_snappy = chunk->compression() == parquet::Compression::SNAPPY;
+      flat_readers_.try_emplace(&field,
+                                is_snappy
+                                    ? OpenStoredPages(descriptor, *chunk)
+                                    : file_->parquet_reader()->RowGroup(row_group_index_)->GetColumnPageReader(index),
+                                is_snappy, descriptor, field.stored->field->type(), Field{field.name, field.type});
+      std::erase(other_indexes, index);
+    }
+    return other_indexes;
+  }
+
+  std::unique_ptr<parquet::PageReader> OpenStoredPages(const parquet::ColumnDescriptor& descriptor,
+                                                       const parquet::ColumnChunkMetaData& chunk) {
+    int64_t start = chunk.data_page_offset();
+    if (chunk.has_dictionary_page() && chunk.dictionary_page_offset() > 0)
+      start = std::min(start, chunk.dictionary_page_offset());
+    return parquet::PageReader::Open(properties_.GetStream(input_, start, chunk.total_compressed_size()),
+                                     chunk.num_values(), parquet::Compression::UNCOMPRESSED, properties_, descriptor);
+  }
+
   Batch ImportBatch(const arrow::RecordBatch& batch) {
     Batch rows{.row_count = static_cast<size_t>(batch.num_rows())};
     for (const BoundField& field : fields_) {
-      rows.columns.push_back(ImportField(field, batch.GetColumnByName(field.name).get(), rows.row_count, nullptr));
+      const auto reader = flat_readers_.find(&field);
+      rows.columns.push_back(reader != flat_readers_.end() ? reader->second.ReadRows(rows.row_count)
+                                                           : ImportField(field, batch.GetColumnByName(field.name).get(),
+                                                                         rows.row_count, nullptr));
     }
     return rows;
   }
@@ -256,6 +296,8 @@ class ParquetReader final : public BulkReader {
 
   arrow::ProxyMemoryPool memory_pool_{arrow::system_memory_pool()};
   ErrorTranslator errors_;
+  parquet::ReaderProperties properties_{&memory_pool_};
+  std::shared_ptr<InputFile> input_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::vector<BoundField> fields_;
@@ -265,6 +307,7 @@ class ParquetReader final : public BulkReader {
   int64_t unread_row_count_ = 0;  // This and the readers below belong to that row group.
   std::unique_ptr<arrow::RecordBatchReader> batches_;
   std::map<int, std::shared_ptr<parquet::Int96Reader>> int96_readers_;  // By leaf index.
+  std::map<const BoundField*, FlatColumnReader> flat_readers_;
 };
 
 }  // namespace
