@@ -107,7 +107,7 @@ inline bool MessageSplitter::SplitMessage(const WireValue& message, size_t index
     input = ReadWireValue(content, end, tag & 7, value);
     if (input == nullptr) return false;
     if (tag < scalars_by_tag.size() && scalars_by_tag[tag] != nullptr) {
-      scalars_by_tag[tag][index] = value;
+      if (std::exchange(scalars_by_tag[tag][index], value).IsPresent()) return false;
     } else if (!AddOtherValue(tag, value, index)) {
       return false;
     }

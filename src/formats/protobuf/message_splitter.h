@@ -19,7 +19,7 @@ struct WireValue {
 // Transposes messages of one type into the values of each field, and those of nested messages in turn. Not thread-safe.
 //
 // It declines each record that the library would reject, or that needs its rarer rules: a group, a wrong wire type, a
-// message field that repeats, two members of a oneof, or deep nesting.
+// singular field that repeats, two members of a oneof, or deep nesting.
 class MessageSplitter {
  public:
   struct FieldValues {
