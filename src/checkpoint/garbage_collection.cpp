@@ -68,10 +68,7 @@ void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const 
   for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job_id))) {
     if (object.key >= manifest_key) continue;
     // So only the first checkpoint of a definition lists the others.
-    if (GetDefinitionKey(object.key) == manifest.definition().key()) {
-      DeleteEarlierDefinitions(store, job_id, manifest);
-      DeleteUnreferencedSnapshots(store, job_id, manifest);
-    }
+    if (GetDefinitionKey(object.key) == manifest.definition().key()) DeleteEarlierDefinitions(store, job_id, manifest);
     store.Delete(object.key);
   }
 }

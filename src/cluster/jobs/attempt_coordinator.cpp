@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/table_snapshots.h"
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
@@ -205,6 +206,7 @@ void AttemptCoordinator::WriteManifest(std::shared_ptr<const proto::Manifest> ma
 
 void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   const Duration duration = context_.environment.GetMonotonicTime() - checkpoint_start_time_;
+  const bool is_first = last_checkpoint_.wall_time_ms == 0;
   last_checkpoint_ = {context_.environment.GetWallTimeMs(), duration, written_bytes_};
   spdlog::debug("job '{}': saved checkpoint {} ({} bytes) in {} ms", job_.name, job_.manifest->checkpoint_id(),
                 written_bytes_, duration / std::chrono::milliseconds(1));
@@ -218,8 +220,9 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
                                                                           borrowed_key_hashes_.end());
   send_command_(command);
   scope_.RunBlocking(
-      [store = context_.store, record = GetRecord(), manifest = job_.manifest] {
+      [store = context_.store, record = GetRecord(), manifest = job_.manifest, is_first] {
         DeleteManifestsBefore(*store, record.job_id(), record.manifest_key(), *manifest);
+        if (is_first) DeleteUnreferencedSnapshots(*store, record.job_id(), *manifest);
       },
       [] {}, [](const proto::Failure& failure) { spdlog::warn("deleting old manifests: {}", failure.message()); });
 

@@ -8,6 +8,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
+#include "checkpoint/table_snapshots.h"
 #include "cluster/jobs/partition_discovery.h"
 #include "connectors/sink_reader.h"
 #include "job_change/job_edit.h"
@@ -78,6 +79,8 @@ ValidatedEdit ValidateEdit(ObjectStore& store, const PlanProvider& plan_provider
   JobEdit edit =
       ComputeJobEdit(store, job.record, *job.manifest, spec, *result.submitted_plan, /*assumes_clean_stop=*/true);
   result.plan = std::make_shared<const PhysicalPlan>(std::move(edit.plan));
+  result.plan->connectors.snapshot_store->RaiseKeyPrefix(
+      GetSnapshotKeyPrefix(job.record.job_id(), edit.manifest.checkpoint_id()));
   UpdatePartitions(result.plan, edit.manifest, environment);
   result.manifest = std::make_shared<const proto::Manifest>(std::move(edit.manifest));
   ValidateWrittenSinks(job, result);
