@@ -1,10 +1,12 @@
 """Reading the Parquet files of Flink, PyArrow and DuckDB."""
 
 import datetime
+import decimal
 import json
 import random
 import re
 import shutil
+import subprocess
 from decimal import Decimal
 
 import duckdb
@@ -13,7 +15,14 @@ import pyarrow.parquet
 import pytest
 from background_process import RunningJob
 from bounded_run import run_bounded
-from lockstep_command import CONNECTOR_CASES_DIRECTORY, FAILED_STATUS, prepare_job, read_committed_rows, run_lockstep
+from lockstep_command import (
+    BINARY,
+    CONNECTOR_CASES_DIRECTORY,
+    FAILED_STATUS,
+    prepare_job,
+    read_committed_rows,
+    run_lockstep,
+)
 
 NESTED_COLUMNS = """id BIGINT, label STRING, price DECIMAL(20, 3), created TIMESTAMP(6), absent INT,
   scores MAP<STRING, DOUBLE>, visits ARRAY<ROW<absent DATE, seen TIMESTAMP(6), codes ARRAY<INT>>>"""
@@ -216,3 +225,77 @@ def test_input_of_ten_times_the_memory_limit(tmp_path, file_count, row_count):
         tmp_path, "run", "job.sql", "--parallelism", 2, "--memory-limit", "128MiB", max_resident_bytes=128 << 20
     )
     assert read_copied_rows(tmp_path) == [{"id": file_count * sum(range(row_count)), "text_size": 680_000 * 2000}]
+
+
+FLAT_COLUMNS = """id INT, small SMALLINT, large BIGINT, ratio FLOAT, label STRING, price DECIMAL(7, 2),
+  total DECIMAL(15, 2), balance DECIMAL(38, 0)"""
+
+
+def generate_flat_table(row_count):
+    """Ranges of rows alternate between no, some and only NULL values, and between few and many distinct ones."""
+    generator = random.Random(row_count)
+
+    def generate_column(make_value, arrow_type):
+        numbers = [generator.randint(-1, [-1, 1, 30000][row // 700 % 3]) for row in range(row_count)]
+        is_null = [generator.random() < [0, 0, 0, 0.3, 1][row // 1100 % 5] for row in range(row_count)]
+        return pyarrow.array(map(make_value, numbers), arrow_type).take(
+            pyarrow.array([None if flag else row for row, flag in enumerate(is_null)])
+        )
+
+    return pyarrow.table(
+        {
+            "id": pyarrow.array(range(row_count), pyarrow.int32()),
+            "small": generate_column(int, pyarrow.int16()),
+            "large": generate_column(lambda number: number % 2**32, pyarrow.uint32()),
+            "ratio": generate_column(lambda number: number / 4, pyarrow.float32()),
+            "label": generate_column(lambda number: f"{number}é"[: number % 1000] * (number % 7), pyarrow.string()),
+            "price": generate_column(decimal.Decimal, pyarrow.decimal128(7, 2)),
+            "total": generate_column(lambda number: decimal.Decimal(number << 20), pyarrow.decimal128(15, 2)),
+            "balance": generate_column(lambda number: decimal.Decimal(number << 100), pyarrow.decimal128(38, 0)),
+        }
+    )
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"dictionary_pagesize_limit": 3000, "data_page_size": 500, "write_batch_size": 77, "row_group_size": 7001},
+        {
+            "data_page_version": "2.0",
+            "store_decimal_as_integer": True,
+            "max_rows_per_page": 300,
+            "write_page_checksum": True,
+        },
+        {"use_dictionary": False, "compression": "none"},
+        {"use_dictionary": False, "column_encoding": {"small": "DELTA_BINARY_PACKED", "label": "DELTA_BYTE_ARRAY"}},
+    ],
+)
+def test_flat_columns_have_the_values_that_pyarrow_wrote(tmp_path, options):
+    table = generate_flat_table(12000)
+    write_samples(tmp_path, table, **options)
+    write_parquet_job(tmp_path, FLAT_COLUMNS)
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
+    rows = [
+        json.loads(line, parse_float=decimal.Decimal) for line in read_committed_rows(tmp_path / "output")["copied"]
+    ]
+    assert sorted(rows, key=lambda row: row["id"]) == table.to_pylist()
+
+
+@pytest.mark.parametrize("compression", ["none", "snappy"])
+def test_damaged_pages_never_crash_the_reader(tmp_path, compression):
+    write_samples(tmp_path, generate_flat_table(1450), compression=compression)
+    write_parquet_job(tmp_path, FLAT_COLUMNS)
+    content = (tmp_path / "samples.parquet").read_bytes()
+    generator = random.Random(1)
+    statuses = set()
+    for index in range(25):
+        damaged = bytearray(content)
+        for _ in range(8):
+            damaged[generator.randrange(len(content) - 8 - int.from_bytes(content[-8:-4], "little"))] = (
+                generator.randrange(256)
+            )
+        (tmp_path / "samples.parquet").write_bytes(damaged)
+        command = [BINARY, "reference", "job.sql", "--output-directory", f"output-{index}"]
+        statuses.add(subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=120).returncode)
+    assert statuses - {0} == {FAILED_STATUS}
