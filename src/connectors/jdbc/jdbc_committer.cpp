@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "connectors/format_chunk_decoder.h"
@@ -34,14 +35,9 @@ class RowWriter {
         assignments.push_back(fmt::format("{0} = EXCLUDED.{0}", name));
       }
     }
-    copy_statement_ = fmt::format("COPY {} ({}) FROM STDIN", key_names.empty() ? table.qualified_name : kStagingTable,
-                                  fmt::join(names, ", "));
+    table_name_ = table.qualified_name;
+    column_list_ = fmt::format("{}", fmt::join(names, ", "));
     if (key_names.empty()) return;
-    connection_.ExecuteStatement(
-        fmt::format("CREATE TEMPORARY TABLE {} ON COMMIT DROP AS SELECT {} FROM {} WITH NO DATA", kStagingTable,
-                    fmt::join(names, ", "), table.qualified_name));
-    connection_.ExecuteStatement(fmt::format(
-        "ALTER TABLE {} ADD _lockstep_row_number bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000)", kStagingTable));
     // One statement must not update a row twice, so it takes the last row of each key.
     upsert_statement_ = fmt::format(
         "INSERT INTO {0} ({1}) SELECT DISTINCT ON ({2}) {1} FROM {3} ORDER BY {2}, _lockstep_row_number DESC "
@@ -51,17 +47,38 @@ class RowWriter {
   }
 
   void WriteRows(std::string_view lines) {
-    connection_.CopyIn(copy_statement_, lines);
-    if (upsert_statement_.empty()) return;
+    if (upsert_statement_.empty()) return CopyRows(table_name_, lines);
+    connection_.ExecuteStatement(
+        fmt::format("CREATE TEMPORARY TABLE {} ON COMMIT DROP AS SELECT {} FROM {} WITH NO DATA", kStagingTable,
+                    column_list_, table_name_));
+    connection_.ExecuteStatement(fmt::format(
+        "ALTER TABLE {} ADD _lockstep_row_number bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000)", kStagingTable));
+    CopyRows(kStagingTable, lines);
     connection_.ExecuteStatement(upsert_statement_);
-    connection_.ExecuteStatement(fmt::format("TRUNCATE {}", kStagingTable));
+  }
+
+  // Returns false, without an effect, if the server rejects a row, as it does one whose key exists.
+  bool TryAppendRows(std::string_view lines) {
+    connection_.ExecuteStatement("SAVEPOINT before_append");
+    try {
+      CopyRows(table_name_, lines);
+      return true;
+    } catch (const JobError&) {
+      connection_.ExecuteStatement("ROLLBACK TO before_append");
+      return false;
+    }
   }
 
  private:
   static constexpr const char* kStagingTable = "pg_temp._lockstep_rows";
 
+  void CopyRows(std::string_view table_name, std::string_view lines) {
+    connection_.CopyIn(fmt::format("COPY {} ({}) FROM STDIN", table_name, column_list_), lines);
+  }
+
   PostgresConnection& connection_;
-  std::string copy_statement_;
+  std::string table_name_;
+  std::string column_list_;
   std::string upsert_statement_;  // Empty without a primary key.
 };
 
@@ -145,11 +162,15 @@ class JdbcPublisher final : public SinkPublisher {
   }
 
  private:
-  void PublishPart(const OutputUnit& unit, int part_index, std::string_view lines) const {
+  void PublishPart(const OutputUnit& unit, int part_index, std::string_view lines) {
     MarkerTable markers(*sink_, options_.stop_token);
     CheckColumnPrecision(*sink_, markers.sink_table());
     if (!markers.BeginPart(options_, unit, part_index)) return;
-    RowWriter(markers, sink_->key_columns).WriteRows(lines);
+    RowWriter writer(markers, sink_->key_columns);
+    if (!expects_new_keys_ || !writer.TryAppendRows(lines)) {
+      expects_new_keys_ = false;
+      writer.WriteRows(lines);
+    }
     markers.connection().ExecuteStatement("COMMIT");
   }
 
@@ -171,6 +192,8 @@ class JdbcPublisher final : public SinkPublisher {
 
   const std::shared_ptr<const JdbcSinkOptions> sink_;
   const PublisherOptions options_;
+  // The keys of a new window are rarely in the table, and COPY costs the server far less than an upsert.
+  std::atomic<bool> expects_new_keys_ = !sink_->key_columns.empty();
 };
 
 class JdbcCommitter final : public SinkCommitter {

@@ -176,6 +176,7 @@ void PostgresConnection::CopyOut(const std::string& statement,
 }
 
 void PostgresConnection::SendStatement(const std::string& statement, const std::vector<std::string>& parameters) {
+  if (PQtransactionStatus(session_.get()) == PQTRANS_ACTIVE) ReceiveResult();  // The end of a failed statement.
   std::vector<const char*> values(parameters.size());
   std::ranges::transform(parameters, values.begin(), [](const std::string& value) { return value.c_str(); });
   if (PQsendQueryParams(session_.get(), statement.c_str(), static_cast<int>(values.size()), nullptr, values.data(),
