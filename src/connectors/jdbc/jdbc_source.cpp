@@ -98,8 +98,8 @@ class JdbcSource final : public Source {
   void CheckLayout(const PartitionInfo& partition) const {
     if (GetSnapshotLayoutHash(partition.descriptor) == ComputeLayoutHash(options_.columns)) return;
     throw JobError(
-        "the job has read {} with other columns; restore them, or give 'table-name' another value, such as a view of "
-        "that table, to read its current rows",
+        "the job has read {} with other columns; restore them, or declare the table under another name to read its "
+        "current rows",
         options_.description);
   }
 

@@ -72,10 +72,11 @@ def test_resume_savepoint_and_replay_see_the_rows_of_the_first_start(tmp_path, d
 
 def test_copies_of_a_failed_start_and_of_a_replaced_table_are_deleted(tmp_path, database):
     def write_sql(table_name):
-        write_copy_job(tmp_path, database.get_table_options(table_name), FILE_SINK)
-        with (tmp_path / "job.sql").open("a") as file:
-            file.write("""CREATE TABLE ticks (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '99');
-                CREATE TABLE discarded WITH ('connector' = 'blackhole') AS SELECT * FROM ticks;""")
+        (tmp_path / "job.sql").write_text(f"""
+            CREATE TABLE {table_name} (id INT) WITH ({format_options(database.get_table_options(table_name))});
+            CREATE TABLE {table_name}_copy WITH ('connector' = 'blackhole') AS SELECT * FROM {table_name};
+            CREATE TABLE ticks (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '99');
+            CREATE TABLE discarded WITH ('connector' = 'blackhole') AS SELECT * FROM ticks;""")
 
     def list_snapshots():
         return set(tmp_path.glob(".lockstep/snapshots/*/[0-9]*"))
