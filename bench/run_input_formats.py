@@ -82,7 +82,8 @@ def load_topic(binary: str, brokers: str, format_name: str, partition_count: int
       CREATE TABLE topic ({COMMON_COLUMNS}, {columns}, append_time TIMESTAMP(3) METADATA FROM 'timestamp')
       WITH ({options}, 'properties.compression.type' = 'lz4', 'key.format' = 'raw', 'key.fields' = 'bid_id');
       INSERT INTO topic SELECT {re.sub(" [A-Z]+", "", COMMON_COLUMNS)}, {values}, event_time FROM bid"""
-    run_job(binary, loading_sql, parallelism=4)
+    Path("load.sql").write_text(loading_sql)
+    run_lockstep(binary, "reference", "load.sql")  # It gives both topics the same order.
     return sql.replace(FILE_OPTIONS, options)
 
 

@@ -74,7 +74,8 @@ def test_copies_of_a_failed_start_and_of_a_replaced_table_are_deleted(tmp_path, 
     def write_sql(table_name):
         (tmp_path / "job.sql").write_text(f"""
             CREATE TABLE {table_name} (id INT) WITH ({format_options(database.get_table_options(table_name))});
-            CREATE TABLE {table_name}_copy WITH ('connector' = 'blackhole') AS SELECT * FROM {table_name};
+            CREATE TABLE {table_name}_copy WITH ({format_options(FILE_SINK | {"path": table_name})})
+            AS SELECT * FROM {table_name};
             CREATE TABLE ticks (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '99');
             CREATE TABLE discarded WITH ('connector' = 'blackhole') AS SELECT * FROM ticks;""")
 
