@@ -79,6 +79,10 @@ const proto::SinkLayout* FindSinkLayout(const proto::PendingCheckpoint& checkpoi
   return layout == checkpoint.sink_layouts().end() ? nullptr : &*layout;
 }
 
+bool MayPublishRows(const proto::SinkLayout& layout) {
+  return layout.staged_bytes() != 0 || !layout.has_max_rank() || layout.max_rank() >= layout.min_held_rank();
+}
+
 bool HasOutput(const proto::PendingCheckpoint& checkpoint) {
   return !checkpoint.parts().empty() ||
          std::ranges::any_of(checkpoint.sink_layouts(), &proto::SinkLayout::writer_count);
@@ -108,6 +112,8 @@ std::vector<PendingUnit> ListPendingUnits(const ExtentReader& read_extent, const
       units.push_back({destination_id, shard_index, unit.byte_count, preceding_checkpoint_id, std::move(unit.open)});
     };
     if (const proto::SinkLayout* layout = FindSinkLayout(checkpoint, destination_id)) {
+      LOCKSTEP_CHECK(layout->writer_count() == 0 || MayPublishRows(*layout),
+                     "sink {} has writers but no new rows in checkpoint {}", destination_id, checkpoint_id);
       for (int index = 0; std::cmp_less(index, layout->writer_count()); ++index) {
         if (!is_selected(destination_id, index)) continue;
         add_unit(CreateMergedUnit(checkpoint_id, SelectRuns(outputs, checkpoint_id, *layout, index), read_extent),

@@ -23,6 +23,10 @@ const proto::SinkLayout* FindSinkLayout(const proto::PendingCheckpoint& checkpoi
 // Whether `checkpoint` has staged output, or publishes rows that an earlier one has held back.
 bool HasOutput(const proto::PendingCheckpoint& checkpoint);
 
+// False if the checkpoint neither stages rows nor releases held ones. It must then have no writer: checkpoints continue
+// under backpressure, so their empty transactions could keep a slow sink's queue from ever draining.
+bool MayPublishRows(const proto::SinkLayout& layout);
+
 // Returns the entry of `pending` with `checkpoint_id`, preceded by those whose held rows it publishes.
 PendingCheckpoints SelectOutputSources(const PendingCheckpoints& pending, uint64_t checkpoint_id);
 

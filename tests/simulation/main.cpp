@@ -184,7 +184,8 @@ int main(int argc, char** argv) {
                                                      {"slow-node", ScheduleKind::kSlowNode},
                                                      {"slow-network", ScheduleKind::kSlowNetwork},
                                                      {"lost-broker", ScheduleKind::kLostBroker},
-                                                     {"fault-free", ScheduleKind::kFaultFree},
+                                                     {"slow-sink", ScheduleKind::kSlowSink},
+{"fault-free", ScheduleKind::kFaultFree},
                                                      {"edits", ScheduleKind::kEdits},
                                                      {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;

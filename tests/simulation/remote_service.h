@@ -20,6 +20,7 @@ class RemoteService {
   // For an observer it just runs `effect`.
   void Request(const Task& effect, bool can_be_late = false);
 
+  void SetMaxLatency(Duration latency) { max_latency_ = latency; }
   void SetErrorProbability(double probability) { error_probability_ = probability; }
 
   // Both nest. A `process` of nullptr stands for every process.

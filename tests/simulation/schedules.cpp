@@ -34,7 +34,7 @@ class Schedule {
       : workloads_(workloads),
         options_(options),
         is_ordinary_(options.kind != ScheduleKind::kFaults && options.kind != ScheduleKind::kFaultFree &&
-                     options.kind != ScheduleKind::kEdits),
+                     options.kind != ScheduleKind::kEdits && options.kind != ScheduleKind::kSlowSink),
         scheduler_(seed),
         cluster_(
             scheduler_,
@@ -61,6 +61,9 @@ class Schedule {
         break;
       case ScheduleKind::kLostBroker:
         RunLostBroker();
+        break;
+      case ScheduleKind::kSlowSink:
+        RunSlowSink();
         break;
       case ScheduleKind::kFaultFree:
         RunFaultFree();
@@ -235,6 +238,12 @@ class Schedule {
     RequireStableAttempt("while a node was in standby");
     end_fault();
     RunUntil("the node to return", [&] { return node.HasView(); });
+  }
+
+  void RunSlowSink() {
+    StartCluster(1, 6);
+    cluster_.sink_service().SetMaxLatency(1s);
+    AddJob(scheduler_.DrawDuration(0s, 5s), 50ms, true);
   }
 
   void RunFaultFree() {

@@ -22,6 +22,8 @@ enum class ScheduleKind {
   kLostBroker,
   // As kFaults, with edits that add, remove and replace queries of the running job (job_versions.h).
   kEdits,
+  // A transaction of the sink takes many checkpoint intervals, for the whole job. The job must end.
+  kSlowSink,
   // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.
   kFaultFree,
   // No fault. Links and store requests per node must stay within a multiple of the square root of the node count.

@@ -99,17 +99,18 @@ void AddSinkLayouts(const PhysicalPlan& plan, const proto::Manifest& previous,
       watermark = std::min(watermark, GetQueryWatermark(checkpoint, id));
       layout.set_first_row_number(layout.first_row_number() + GetQueryCount(row_counts, id));
     }
-    uint64_t byte_count = layout.staged_bytes();
+    uint64_t held_bytes = 0;
     if (const auto held_layouts = ListHeldLayouts(previous.pending(), table_index); !held_layouts.empty()) {
       const int64_t published_rank = FindSinkLayout(*previous.pending().rbegin(), table_index)->max_rank();
       layout.set_first_checkpoint_id(held_layouts.begin()->first);
       layout.set_min_held_rank(published_rank + 1);
       watermark = std::max(watermark, published_rank);  // An added query can lower it.
-      for (const auto& [checkpoint_id, held] : held_layouts) byte_count += held->staged_bytes();
+      for (const auto& [checkpoint_id, held] : held_layouts) held_bytes += held->staged_bytes();
     }
     // Some shard may still owe rows that precede those which others have staged.
     if (has_due_results && IsFiredInRankOrder(plan.logical_plan, table_index)) layout.set_max_rank(watermark);
 
+    const uint64_t byte_count = MayPublishRows(layout) ? layout.staged_bytes() + held_bytes : 0;
     layout.set_writer_count(std::min<uint64_t>({(byte_count + bytes_per_writer - 1) / bytes_per_writer, parts.size(),
                                                 std::max(layout.partition_count(), 1U), kMaxWriterCount}));
     layout.set_preceding_checkpoint_id(FindPrecedingCheckpoint(manifest, layout));
