@@ -79,6 +79,13 @@ CREATE TABLE live {columns} WITH ({GENERATOR_OPTIONS}, 'seed' = '{arguments.seed
   'duration' = '{arguments.seconds} s', 'real-time' = '{str(is_real_time).lower()}');
 CREATE VIEW bid AS SELECT * FROM backlog UNION ALL SELECT * FROM live;"""
 
+    text = (PROJECT_DIRECTORY / "workloads/vireo/job.sql").read_text()
+    return sample_results(re.sub(r"CREATE TABLE bid (\([^;]*\)) WITH [^;]*;", replace_source, text))
+
+
+def sample_results(text: str) -> str:
+    """Returns the job with one in 256 of its result rows."""
+
     def sample_query(match: re.Match[str]) -> str:
         (definition,) = re.findall(rf"CREATE TABLE {match[1]} (\(.*)", text)
         names = re.findall(r"(?:^\(|, )([a-z_]\w*) ", definition)
@@ -86,8 +93,6 @@ CREATE VIEW bid AS SELECT * FROM backlog UNION ALL SELECT * FROM live;"""
         condition = f"MD5(CONCAT_WS(',', {values})) LIKE '00%'"
         return f"INSERT INTO {match[1]} SELECT * FROM ({match[2]}) AS sampled({', '.join(names)}) WHERE {condition};"
 
-    text = (PROJECT_DIRECTORY / "workloads/vireo/job.sql").read_text()
-    text = re.sub(r"CREATE TABLE bid (\([^;]*\)) WITH [^;]*;", replace_source, text)
     return re.sub(r"INSERT INTO (\w+)([^;]*);", sample_query, text)
 
 

@@ -37,7 +37,8 @@ std::optional<proto::LogEntry> ReadEntryAfter(ObjectStore& store, uint64_t seque
 
 bool AppendEntry(ObjectStore& store, const proto::LogEntry& entry) {
   const std::string key = GetLogKey(entry.sequence());
-  const std::string bytes = EncodeStoredMessage(entry);
+  // No program of a release without the cluster's version can then read the log, or anything that it refers to.
+  const std::string bytes = EncodeStoredMessage(entry, std::max(entry.cluster_version(), kStoreFormatVersion));
   // The existing object is the caller's own if an earlier request took effect without a response.
   if (!store.Create(key, std::array{std::string_view(bytes)}) && store.Read(key) != bytes) return false;
   // A writer that was paused for long can create a key that was used and trimmed. Later entries then exist.

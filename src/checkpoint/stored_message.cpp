@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "checkpoint/cluster_version.h"
 #include "common/bytes.h"
 
 namespace lockstep {
@@ -24,10 +25,10 @@ void VerifyExtent(const proto::Extent& extent, std::string_view bytes) {
 
 uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-std::string EncodeStoredMessage(const google::protobuf::MessageLite& message) {
+std::string EncodeStoredMessage(const google::protobuf::MessageLite& message, uint32_t format_version) {
   std::string bytes(kMagic);
   bytes.resize(kChecksumEnd);
-  ByteWriter(bytes).Write(kStoreFormatVersion);
+  ByteWriter(bytes).Write(format_version);
   message.AppendToString(&bytes);
   const uint64_t checksum = ComputeChecksum(std::string_view(bytes).substr(kChecksumEnd));
   std::memcpy(bytes.data() + kMagic.size(), &checksum, sizeof(checksum));
@@ -42,9 +43,9 @@ void DecodeStoredMessage(const std::string& key, std::string_view bytes, google:
     throw JobError("store object '{}' is corrupt: its {} bytes do not match their checksum", key, bytes.size());
   }
   const uint32_t version = GetFormatVersion(bytes);
-  if (version > kStoreFormatVersion) {
+  if (const uint32_t max_version = GetProgramRelease().max_cluster_version; version > max_version) {
     throw JobError("store object '{}' has format version {}; this release reads up to version {}", key, version,
-                   kStoreFormatVersion);
+                   max_version);
   }
   if (!message.ParseFromArray(bytes.data() + kHeaderSize, static_cast<int>(bytes.size() - kHeaderSize))) {
     throw JobError("store object '{}' is corrupt: it is not a {}", key, message.GetTypeName());

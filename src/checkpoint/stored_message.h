@@ -12,14 +12,16 @@
 // Checksummed reads and writes. All of them block and pass on the store's exceptions.
 namespace lockstep {
 
-// A release reads the versions from 1 up to its own. Raise it with any state or field that an earlier release would
-// ignore at the cost of wrong rows.
+// The format in which objects are written: that of the earliest supported cluster version. A release reads the formats
+// from 1 up to its latest cluster version. Any state or field that an earlier release would ignore at the cost of wrong
+// rows needs a new version (checkpoint/cluster_version.h).
 inline constexpr uint32_t kStoreFormatVersion = 3;
 
 uint64_t ComputeChecksum(std::string_view bytes);
 
 // Prefixes the serialized `message` with a magic number, the format version and a checksum.
-std::string EncodeStoredMessage(const google::protobuf::MessageLite& message);
+std::string EncodeStoredMessage(const google::protobuf::MessageLite& message,
+                                uint32_t format_version = kStoreFormatVersion);
 
 // `bytes` must be an intact stored message.
 uint32_t GetFormatVersion(std::string_view bytes);

@@ -87,6 +87,8 @@ void NodeArguments::AddTo(CLI::App& command) {
       .add_option("--api", api_address, "Address of the HTTP API, metrics and status page; port 0 chooses a free one")
       ->type_name("HOST:PORT")
       ->capture_default_str();
+  command.add_flag("--fixed-shares", has_fixed_shares,
+                   "Divide the work by the nodes' weights only, whatever their load");
   AddTokenOption(command, token_path);
   auto* certificate = command.add_option("--tls-certificate", certificate_path,
                                          "PEM certificate of the HTTP API (default: derived from the token)");

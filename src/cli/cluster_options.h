@@ -45,7 +45,9 @@ struct NodeArguments {
   std::string private_key_path;
   std::string log_level = "info";
   std::string log_format = "text";
+  bool has_fixed_shares = false;
   // Only `node` sets these.
+  std::string upgrade_delay;
   std::string listen_address = "127.0.0.1:0";
   std::string advertised_host;
   double weight = 0;

@@ -56,6 +56,10 @@ void AddNodeCommand(CLI::App& app) {
       ->type_name("HOST");
   command.add_option("--weight", arguments->weight, "The node's relative share of the work (default: its parallelism)")
       ->check(CLI::Range(1e-3, 1e6).description(""));
+  command
+      .add_option("--upgrade-delay", arguments->upgrade_delay,
+                  "How long an upgrade of all nodes can still be rolled back (default: 30min)")
+      ->type_name("DURATION");
   arguments->AddTo(command);
   command.footer(
       "The API listens on a free port of the --listen host unless --api is given. SIGTERM makes the node leave after a "

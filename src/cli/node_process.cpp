@@ -19,6 +19,7 @@
 #include "common/buffer_manager.h"
 #include "common/read_only_file_system.h"
 #include "connectors/filesystem/decompressor_cache.h"
+#include "plan/option_reader.h"
 #include "runtime/memory_budget.h"
 #include "store/sharded_store.h"
 
@@ -46,6 +47,13 @@ SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& a
                     text);
   }
   return address;
+}
+
+Duration ParseUpgradeDelay(const std::string& text) {
+  const std::chrono::milliseconds delay(ParseDurationMs(text).value_or(-1));
+  if (delay.count() < 0 || delay > std::chrono::days(365))
+    throw PlanError("--upgrade-delay must be a duration from 0s to 365d, such as 30min, not '{}'", text);
+  return delay;
 }
 
 // What the node knows is of another store, and a new process starts afresh.
@@ -162,6 +170,8 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
                                       ? std::filesystem::temp_directory_path()
                                       : std::filesystem::absolute(arguments.spill_directory);
   configuration.node.weight = arguments.weight > 0 ? arguments.weight : engine.parallelism;
+  configuration.node.balances_load = !arguments.has_fixed_shares;
+  if (!arguments.upgrade_delay.empty()) configuration.node.upgrade_delay = ParseUpgradeDelay(arguments.upgrade_delay);
 
   const std::shared_ptr<const ClusterToken> token = LoadClusterToken(arguments.token_path);
   if (token == nullptr && !arguments.certificate_path.empty())

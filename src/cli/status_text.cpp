@@ -1,6 +1,6 @@
 #include "cli/status_text.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -80,6 +80,42 @@ std::string FormatQueriesText(const Json& queries) {
   return FormatTable(rows);
 }
 
+std::string FormatPercentage(const Json& node, const char* key) {
+  const Json fraction = node.value(key, Json());
+  return fraction.is_null() ? "-" : fmt::format("{:.1f}%", 100 * fraction.get<double>());
+}
+
+std::string FormatNodesText(const Json& nodes) {
+  std::vector<TextRow> rows = {
+      {"NODE", "ROLE", "WEIGHT", "ADDRESS", "API", "VERSION", "LOAD", "STATE", "KEYS", "INPUT", "ACTIVITY"}};
+  for (const Json& node : nodes) {
+    const Json activity = node.value("activity", Json());
+    rows.push_back({node["id"], node["is_leader"] ? "leader" : "follower",
+                    fmt::format("{:g}", node["weight"].get<double>()), FormatText(node["address"]),
+                    FormatText(node["api_url"]), FormatText(node.value("version", "-")),
+                    FormatPercentage(node, "utilization"), FormatBytes(node.value("state_bytes", Json())),
+                    FormatPercentage(node, "key_group_share"), FormatPercentage(node, "partition_share"),
+                    activity.is_null() ? "-" : FormatText(activity)});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatClusterNotes(const Json& cluster) {
+  if (cluster.value("recommended_nodes", Json()).is_null()) return "";
+  std::string text = fmt::format("  cluster version {}; {} node(s) recommended\n", cluster["cluster_version"].dump(),
+                                 cluster["recommended_nodes"].dump());
+  if (const Json& seconds = cluster["seconds_until_upgrade"]; !seconds.is_null()) {
+    text += fmt::format("  the cluster version rises in {:.0f} s; until then the upgrade can be rolled back\n",
+                        seconds.get<double>());
+  }
+  if (const Json& move = cluster["move"]; !move.is_null()) {
+    std::vector<std::string> reasons;
+    for (const Json& reason : move["reasons"]) reasons.push_back(FormatText(reason));
+    text += fmt::format("  moving work ({}): {} in progress\n", fmt::join(reasons, ", "), FormatText(move["phase"]));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string FormatJobText(const Json& job) {
@@ -117,14 +153,8 @@ std::string FormatJobText(const Json& job) {
 }
 
 std::string FormatClusterText(const Json& cluster) {
-  std::vector<TextRow> rows = {{"NODE", "ROLE", "WEIGHT", "ADDRESS", "API"}};
-  for (const Json& node : cluster["nodes"]) {
-    rows.push_back({node["id"], node["is_leader"] ? "leader" : "follower",
-                    fmt::format("{:g}", node["weight"].get<double>()), FormatText(node["address"]),
-                    FormatText(node["api_url"])});
-  }
   std::string text = fmt::format("Cluster: {} node(s), {} job(s)\n", cluster["nodes"].size(), cluster["jobs"].size());
-  text += FormatTable(rows);
+  text += FormatNodesText(cluster["nodes"]) + FormatClusterNotes(cluster);
   for (const Json& node : cluster.value("lost_nodes", Json::array())) {
     text += fmt::format("  lost node {} ({}) at {} UTC: {}\n", FormatText(node["id"]), FormatText(node["address"]),
                         FormatTime(node["time"]), FormatText(node["reason"]));

@@ -3,9 +3,11 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "cluster/balancing/share_planner.h"
 #include "cluster/control.pb.h"
 #include "cluster/jobs/checkpoint_summary.h"
 #include "physical/physical_plan.h"
@@ -30,6 +32,7 @@ struct JobStatus {
   std::string last_failure;  // Of an attempt, since the last checkpoint.
   CheckpointTiming last_checkpoint;
   proto::AttemptMetrics metrics;
+  proto::Placement placement;    // Of the attempt.
   bool has_all_metrics = false;  // `metrics` covers the partitions of every node.
   double input_rows_per_second = 0;
   // Records after the last checkpoint, by table index, for the tables whose servers report their end offsets.
@@ -39,10 +42,27 @@ struct JobStatus {
   std::map<int, int64_t> complete_watermarks;  // By the sink's table index.
 };
 
+struct MemberStatus {
+  proto::Member member;
+  std::optional<proto::NodeLoad> load;  // Once all members have reported in this view.
+  NodeShare share;
+  bool is_preloading = false;
+};
+
+// A planned change of view.
+struct MoveStatus {
+  std::vector<std::string> reasons;  // "join", "leave", "load" or "upgrade".
+  bool has_requested_checkpoints = false;
+};
+
 // What the leader knows.
 struct ClusterStatus {
   uint64_t term = 0;
-  std::vector<proto::Member> members;  // The first is the leader.
+  uint32_t cluster_version = 0;
+  std::optional<Duration> time_until_upgrade;  // If all members support a later version.
+  int recommended_node_count = 0;              // 0 without members.
+  std::optional<MoveStatus> move;
+  std::vector<MemberStatus> members;  // The first is the leader.
   std::vector<proto::LostNode> lost_nodes;
   std::vector<JobStatus> jobs;
 };

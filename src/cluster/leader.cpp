@@ -27,20 +27,15 @@ constexpr int kMaxLoadingJobCount = 4;  // Each holds a plan in memory.
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
 
-std::vector<proto::Member> PrependLeader(const proto::Member& leader, std::vector<proto::Member> followers) {
-  followers.insert(followers.begin(), leader);
-  return followers;
-}
-
 }  // namespace
 
-Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, std::vector<proto::Member> followers)
+Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, std::vector<proto::Member> members)
     : context_(context),
       host_(host),
       log_(
           context, std::move(entry), [this] { host_.EndTerm(std::nullopt); },
           [this](const proto::Failure& failure) { host_.EndTerm(failure); }),
-      membership_(context.environment, PrependLeader(context.member, std::move(followers))),
+      membership_(context.environment, std::move(members)),
       replacement_scope_(context.executor),
       scope_(context.executor) {
   const uint64_t next_id = log_.entry().last_issued_id() + 1;
@@ -74,6 +69,8 @@ void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id, bool
     if (view_ && view_->view_id() == last_view_id) ChangeView(false);
     return;
   }
+  // The node's next poll of the log tells it why.
+  if (!SupportsClusterVersion(member, log_.entry().cluster_version())) return;
   if (!membership_.AddJoining(member)) return;
   if (awaits_replacement_) return PersistView();
   if (is_direct) AddJoinContacts();
@@ -108,6 +105,9 @@ void Leader::HandleReport(const proto::Report& report) {
     if (!is_changing_view_) Rescale(/*is_planned=*/false);
   } else if (report.has_speed()) {
     slow_node_detector_->HandleSpeed(node_id, report.speed());
+  } else if (report.has_balancing_speed()) {
+    if (!is_changing_view_ && !planned_change_)
+      load_balancer_.HandleSpeed(static_cast<int>(report.node_index()), report.balancing_speed());
   } else if (report.has_stop_request()) {
     for (auto& [name, job] : jobs_) job->Stop();
   } else if (report.attempt_failure().kind() == proto::Failure::STORE_UNAVAILABLE && report.node_index() > 0 &&
@@ -149,7 +149,31 @@ void Leader::ExcludeNode(uint64_t node_id, std::string_view reason) {
 
 void Leader::HandleMetrics(const proto::SubtreeMetrics& metrics) {
   for (auto& [name, job] : jobs_) job->HandleMetrics(metrics);
-  if (view_ && !is_changing_view_) slow_node_detector_->HandleLoad(metrics.load());
+  if (view_ && !is_changing_view_) HandleLoads(metrics);
+}
+
+void Leader::HandleLoads(const proto::SubtreeMetrics& metrics) {
+  std::map<uint64_t, const proto::NodeLoad*> loads;
+  for (const proto::NodeLoad& load : metrics.node_loads()) loads[load.node_id()] = &load;
+  const auto has_load = [&](const proto::Member& member) { return loads.contains(member.node_id()); };
+  if (!std::ranges::all_of(view_->members(), has_load)) return;
+  node_loads_.clear();
+  for (const proto::Member& member : view_->members()) node_loads_.push_back(*loads.at(member.node_id()));
+  slow_node_detector_->HandleLoads(node_loads_);
+  recommender_->AddSample(node_loads_);
+  if (context_.options.balances_load && !planned_change_) load_balancer_.HandleLoads(node_loads_);
+}
+
+void Leader::PlanFactors(const proto::View& next_view) {
+  std::map<uint64_t, NodeShare> factors;
+  for (const proto::Member& member : next_view.members()) factors[member.node_id()] = GetFactors(member);
+  membership_.PlanFactors(std::move(factors));
+  RescaleAfterCheckpoint();
+}
+
+std::optional<Duration> Leader::GetTimeUntilUpgrade() const {
+  if (!view_ || membership_.GetMaxCommonVersion() <= log_.entry().cluster_version()) return std::nullopt;
+  return std::max(context_.options.upgrade_delay - upgrade_tick_count_ * kTickInterval, Duration::zero());
 }
 
 void Leader::RecordLostNode(const proto::Member& member, std::string_view reason) {
@@ -202,7 +226,8 @@ void Leader::HandleTick() {
   recovery_tick_count_ = std::max(recovery_tick_count_ - 1, 0);
   const bool is_recovering = recovery_tick_count_ > 0 &&
                              std::ranges::any_of(jobs_, [](const auto& item) { return item.second->IsRecovering(); });
-  if (view_ && (is_recovering || !membership_.HasPlannedChanges())) return;
+  upgrade_tick_count_ = GetTimeUntilUpgrade() ? upgrade_tick_count_ + 1 : 0;
+  if (view_ && (is_recovering || !(membership_.HasPlannedChanges() || IsUpgradeDue()))) return;
   const bool expects_joins =
       ++tick_count_since_join_ < kJoinPauseTicks || (!view_ && context_.options.initial_node_count > 0);
   if (expects_joins && ++waiting_tick_count_ < kMaxJoinWaitTicks) return;
@@ -212,6 +237,11 @@ void Leader::HandleTick() {
 void Leader::RescaleAfterCheckpoint() {
   if (is_changing_view_ || planned_change_) return;
   const auto on_ready = [this](bool is_saved) {
+    // Neither a better balance nor a later version is worth a return to an earlier checkpoint.
+    if (!is_saved && view_ && membership_.joining_count() == 0 && !membership_.HasLeavingNodes()) {
+      membership_.PlanFactors({});
+      return planned_change_.reset();
+    }
     if (is_saved) SuspendJobs(/*is_planned=*/true);
     Rescale(/*is_planned=*/is_saved);
   };
@@ -248,6 +278,12 @@ void Leader::ChangeView(bool is_planned) {
 void Leader::PersistView() {
   replacement_scope_.Reset();
   awaits_replacement_ = false;
+  // No attempt runs now, so each has one version throughout.
+  if (IsUpgradeDue()) {
+    log_.entry().set_cluster_version(membership_.GetMaxCommonVersion());
+    spdlog::info("raising the cluster version to {}; earlier releases can no longer join",
+                 log_.entry().cluster_version());
+  }
   log_.Persist(scope_.Guard([this, view_id = log_.IssueId()] { AnnounceView(view_id); }));
 }
 
@@ -259,6 +295,7 @@ void Leader::AnnounceView(uint64_t view_id) {
   view_.emplace();
   view_->set_view_id(view_id);
   view_->set_term(log_.entry().term());
+  view_->set_cluster_version(log_.entry().cluster_version());
   view_->mutable_members()->Add(membership_.members().begin(), membership_.members().end());
   log_.entry().set_node_count(view_->members_size());
   view_->set_group_size(NodeGroups::ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
@@ -268,6 +305,9 @@ void Leader::AnnounceView(uint64_t view_id) {
     *log_.entry().add_join_contacts() = view_->members(tree.GetFirstNode(group));
   }
   slow_node_detector_.emplace(context_, *view_, [this](const proto::Command& command) { host_.SendCommand(command); });
+  recommender_.emplace(view_->members_size());
+  node_loads_.clear();
+  load_balancer_.HandleView(*view_);
   spdlog::info("leading {} node(s) in term {}", view_->members_size(), view_->term());
   host_.AnnounceView(*view_);
   for (auto& [name, job] : jobs_) job->Start(*view_);
@@ -378,18 +418,6 @@ void Leader::VisitPlans(
     if (IsJobActive(record) && job != jobs_.end() && job->second->plan() != nullptr)
       visit(record, *job->second->plan());
   }
-}
-
-ClusterStatus Leader::GetStatus() const {
-  ClusterStatus status{.term = log_.entry().term()};
-  // Before the term's first view no node is a member, as /readyz reports.
-  if (view_) status.members = membership_.members();
-  for (const proto::JobRecord& record : log_.entry().jobs()) {
-    JobStatus& job = status.jobs.emplace_back(GetCoordinatorStatus(record));
-    if (const auto monitor = monitors_.find(record.name()); monitor != monitors_.end()) monitor->second.AddFigures(job);
-  }
-  status.lost_nodes.assign(log_.entry().lost_nodes().begin(), log_.entry().lost_nodes().end());
-  return status;
 }
 
 }  // namespace lockstep

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/balancing/load_balancer.h"
+#include "cluster/balancing/node_count_recommender.h"
 #include "cluster/health/slow_node_detector.h"
 #include "cluster/jobs/job_admission.h"
 #include "cluster/jobs/job_coordinator.h"
@@ -40,8 +42,8 @@ using AdmissionHandler = std::function<void(const Admission& admission)>;
 // One term of leadership: chooses the views, and coordinates the jobs. Use it on the executor.
 class Leader {
  public:
-  // `entry` started the term. `followers` are those of the previous view, if this node knows it.
-  Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, std::vector<proto::Member> followers);
+  // `entry` started the term. `members` are this node, and then the followers of the previous view if it knows them.
+  Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, std::vector<proto::Member> members);
 
   uint64_t log_sequence() const { return log_.entry().sequence(); }
   uint32_t append_delay_ms() const { return log_.entry().append_delay_ms(); }
@@ -76,6 +78,13 @@ class Leader {
 
  private:
   JobStatus GetCoordinatorStatus(const proto::JobRecord& record) const;
+  std::vector<JobStatus> ListActiveJobs() const;
+  void AddMemberStatuses(ClusterStatus& status) const;
+  MoveStatus GetMoveStatus() const;
+  void HandleLoads(const proto::SubtreeMetrics& metrics);
+  void PlanFactors(const proto::View& next_view);
+  std::optional<Duration> GetTimeUntilUpgrade() const;
+  bool IsUpgradeDue() const { return GetTimeUntilUpgrade() == Duration::zero(); }
   void UpdateMonitoring();
   void LoadFinishedJobs();
   void AddCoordinator(const std::string& name);
@@ -103,6 +112,13 @@ class Leader {
   std::map<std::string, JobMonitor> monitors_;                   // By job name.
   std::map<std::string, LiveEdit> live_edits_;                   // By job name.
   std::optional<PlannedChange> planned_change_;
+  std::optional<NodeCountRecommender> recommender_;  // For `view_`.
+  std::vector<proto::NodeLoad> node_loads_;          // By index in `view_`, or empty.
+  LoadBalancer load_balancer_{
+      context_,
+      {std::bind_front(&LeaderHost::SendCommand, &host_), std::bind_front(&Leader::ListActiveJobs, this),
+       std::bind_front(&Leader::PlanFactors, this)}};
+  int upgrade_tick_count_ = 0;  // Since all members support a later cluster version.
   EndedJobCollector collector_{context_};
   std::set<std::string> admitting_names_;
   std::shared_ptr<JobIdReservations> reservations_ = std::make_shared<JobIdReservations>();

@@ -12,7 +12,6 @@
 namespace lockstep {
 namespace {
 
-constexpr uint64_t kMetricsPeriodTicks = CountTicks(1000);
 constexpr int kTermConfirmationTicks = CountTicks(2000);  // Well below the 5 s in which a probe needs its answer.
 constexpr Duration kLeaveTimeout = std::chrono::seconds(15);
 constexpr Duration kStopAcknowledgementTimeout = std::chrono::seconds(5);
@@ -25,6 +24,9 @@ proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoin
   member.set_api_url(options.api_url);
   member.set_weight(options.weight);
   member.set_has_read_only_spill_directory(options.has_read_only_spill_directory);
+  member.set_release(options.release.name);
+  member.set_min_cluster_version(options.release.min_cluster_version);
+  member.set_max_cluster_version(options.release.max_cluster_version);
   return member;
 }
 
@@ -264,10 +266,10 @@ void Node::SendMetrics() {
   const auto merge_subtree = [&](const proto::SubtreeMetrics& subtree) {
     for (const auto& [attempt_id, metrics] : subtree.attempts())
       MergeMetrics(metrics, (*total.mutable_attempts())[attempt_id]);
-    MergeLoad(subtree.load(), *total.mutable_load());
+    total.mutable_node_loads()->MergeFrom(subtree.node_loads());
   };
-  *total.mutable_load() = speed_monitor_.SampleLoad();
   merge_subtree(attempts_.GetMetrics());
+  total.mutable_node_loads()->Add(speed_monitor_.SampleLoad(total));
   for (const auto& [node_id, subtree] : child_metrics_) merge_subtree(subtree);
   leader_ != nullptr ? leader_->HandleMetrics(total) : channel_->SendToParent(std::move(message));
 }
@@ -316,12 +318,16 @@ void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
   CloseView();
   standby_.End();  // No healthier node has started a term.
   // Taking over the previous view spares its members a join each.
-  std::vector<proto::Member> followers;
+  std::vector<proto::Member> members = {context_.member};
   for (int index = 1; last_view_.term() == previous_term && index < last_view_.members_size(); ++index) {
-    if (last_view_.members(index).node_id() != context_.member.node_id())
-      followers.push_back(last_view_.members(index));
+    const proto::Member& member = last_view_.members(index);
+    if (member.node_id() == context_.member.node_id()) {
+      members.front() = member;  // With its factors.
+    } else if (SupportsClusterVersion(member, entry.cluster_version())) {
+      members.push_back(member);
+    }
   }
-  leader_ = std::make_unique<Leader>(context_, static_cast<LeaderHost&>(*this), entry, std::move(followers));
+  leader_ = std::make_unique<Leader>(context_, static_cast<LeaderHost&>(*this), entry, std::move(members));
   if (last_view_.term() == previous_term && last_view_.members_size() > 0 &&
       last_view_.members(0).node_id() != context_.member.node_id()) {
     leader_->RecordLostNode(last_view_.members(0), fmt::format("it stopped leading term {}", previous_term));
@@ -372,6 +378,9 @@ void Node::InstallView(const proto::View& view) {
   const auto node_index = static_cast<int>(member - view.members().begin());
   if (view.group_size() == 0 || std::cmp_greater(view.group_size(), view.members_size())) return;
   if (node_index == 0 && leader_ == nullptr) return;
+  LOCKSTEP_CHECK(SupportsClusterVersion(context_.member, view.cluster_version()),
+                 "view {} has cluster version {}, which release {} lacks", view.view_id(), view.cluster_version(),
+                 context_.member.release());
   if (node_index > 0) leader_.reset();
   CloseView();
   early_joins_.clear();

@@ -49,6 +49,7 @@ class Node final : private TransportListener, private LeaderHost {
 
   // Call these on the executor only, as in a LeaderTask.
   bool HasView() const { return channel_ != nullptr; }
+  bool AwaitsOlderNodes() const { return election_.awaits_older_nodes(); }
   bool KnowsLiveLeader() const { return HasView() || election_.HasLiveLeader(); }
   const proto::Failure& store_failure() const { return store_failure_; }  // The last one since a view began, or empty.
 

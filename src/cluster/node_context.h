@@ -8,6 +8,7 @@
 #include <random>
 #include <string>
 
+#include "checkpoint/cluster_version.h"
 #include "checkpoint/state_cache.h"
 #include "cluster/task_scope.h"
 #include "common/server_monitor.h"
@@ -24,6 +25,7 @@ constexpr int CountTicks(int milliseconds) {
   return static_cast<int>(std::chrono::milliseconds(milliseconds) / kTickInterval);
 }
 
+inline constexpr int kMetricsPeriodTicks = CountTicks(1000);
 inline constexpr int kPeerTimeoutTicks = CountTicks(2000);   // Without a response to pings.
 inline constexpr int kPeerSilenceTicks = CountTicks(750);    // Likewise, before the peer is suspected.
 inline constexpr int kLeaseRenewalTicks = CountTicks(1000);  // The leader appends an entry at least this often.
@@ -62,6 +64,11 @@ struct NodeOptions {
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
   StateCacheOptions state_cache;
   size_t min_preloaded_bytes = size_t{64} << 20;  // A job with less stored state restores it quickly anyway.
+  Release release = GetProgramRelease();
+  // These three apply while the node leads.
+  bool balances_load = true;
+  Duration move_cost = std::chrono::seconds(2);  // The time that the jobs lose in a move, besides its restore.
+  Duration upgrade_delay = kDefaultUpgradeDelay;
 };
 
 // What the components of one node share. Use it on the executor only.

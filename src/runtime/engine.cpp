@@ -124,6 +124,7 @@ class EpochProtocol {
     metrics.busy_time = scheduler_.GetBusyTime();
     metrics.blocked_time = blocked_time_ + (block_time_ ? scheduler_.GetTime() - *block_time_ : Duration{});
     metrics.is_output_blocked = block_time_.has_value();
+    metrics.is_restoring = !are_pipelines_open_ || restoring_task_count_ != 0;
     if (!are_pipelines_open_) return metrics;
     metrics.has_opened_partitions = true;
     for (const auto& pipeline : pipelines_) pipeline->AddMetrics(metrics);

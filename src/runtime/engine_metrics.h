@@ -33,6 +33,7 @@ struct EngineMetrics {
   uint64_t unread_byte_count = 0;  // Of the partitions that can estimate them.
   uint64_t unread_record_count = 0;
   bool has_opened_partitions = false;
+  bool is_restoring = false;
   bool is_output_blocked = false;
   uint64_t malformed_record_count = 0;
   uint64_t epoch_count = 0;
@@ -44,6 +45,7 @@ struct EngineMetrics {
   uint64_t peak_state_bytes = 0;
   uint64_t spilled_bytes = 0;
   Duration busy_time{};                              // Summed over compute tasks.
+  Duration keyed_time{};                             // The part of `busy_time` in operators with state.
   Duration blocked_time{};                           // With output blocked.
   std::vector<QueryMetrics> queries;                 // By query index.
   std::vector<SlowestPartition> slowest_partitions;  // One for each ordered pipeline with an unfinished partition.

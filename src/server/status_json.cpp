@@ -110,6 +110,7 @@ Json FormatAttempt(const JobStatus& status) {
                   {"unpublished_bytes", metrics.unpublished_bytes()},
                   {"busy_seconds", ToSeconds(metrics.busy_time_ns())},
                   {"blocked_seconds", ToSeconds(metrics.blocked_time_ns())},
+                  {"restoring_nodes", metrics.restoring_node_count()},
                   {"is_blocked", metrics.is_output_blocked()},
                   {"watermark_holders", Json::array()},
                   {"recent_outliers", Json::array()},
@@ -175,7 +176,30 @@ Json FormatNextOffsets(const PhysicalPlan& plan, const proto::Manifest& manifest
   return entries;
 }
 
+Json FormatMove(const MoveStatus& move) {
+  return {{"reasons", move.reasons}, {"phase", move.has_requested_checkpoints ? "checkpoint" : "preload"}};
+}
+
 }  // namespace
+
+Json FormatMember(const MemberStatus& status, bool is_leader) {
+  const auto& [member, load, share, is_preloading] = status;
+  return {{"id", fmt::format("{:016x}", member.node_id())},
+          {"address", member.address()},
+          {"api_url", member.api_url()},
+          {"weight", member.weight()},
+          {"is_leader", is_leader},
+          {"version", member.release()},
+          {"min_cluster_version", member.min_cluster_version()},
+          {"max_cluster_version", member.max_cluster_version()},
+          {"utilization", load ? Json(load->utilization()) : Json()},
+          {"state_bytes", load ? Json(load->state_bytes()) : Json()},
+          {"key_group_share", share.key_groups},
+          {"partition_share", share.partitions},
+          {"activity", load && load->is_restoring() ? Json("restoring")
+                       : is_preloading              ? Json("preloading")
+                                                    : Json()}};
+}
 
 Json FormatJobStatus(const JobStatus& status) {
   const proto::JobRecord& record = status.record;
@@ -207,13 +231,13 @@ Json FormatJobStatus(const JobStatus& status) {
 Json FormatClusterStatus(const ClusterStatus& status) {
   Json cluster = {
       {"term", status.term}, {"nodes", Json::array()}, {"lost_nodes", Json::array()}, {"jobs", Json::array()}};
-  for (const proto::Member& member : status.members) {
-    cluster["nodes"].push_back({{"id", fmt::format("{:016x}", member.node_id())},
-                                {"address", member.address()},
-                                {"api_url", member.api_url()},
-                                {"weight", member.weight()},
-                                {"is_leader", cluster["nodes"].empty()}});
-  }
+  cluster.update({{"cluster_version", status.cluster_version},
+                  {"seconds_until_upgrade",
+                   status.time_until_upgrade ? Json(ToSeconds(status.time_until_upgrade->count())) : Json()},
+                  {"recommended_nodes", status.members.empty() ? Json() : Json(status.recommended_node_count)},
+                  {"move", status.move ? FormatMove(*status.move) : Json()}});
+  for (const MemberStatus& member : status.members)
+    cluster["nodes"].push_back(FormatMember(member, /*is_leader=*/cluster["nodes"].empty()));
   for (const proto::LostNode& node : status.lost_nodes) {
     cluster["lost_nodes"].push_back({{"id", fmt::format("{:016x}", node.member().node_id())},
                                      {"address", node.member().address()},

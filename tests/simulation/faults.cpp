@@ -74,6 +74,18 @@ Task SlowDownNode(SimulatedCluster& cluster, int machine_index) {
   return [process] { process->SetLoad(0); };
 }
 
+// The leader moves work away from the machine.
+Task OverloadNode(SimulatedCluster& cluster, int machine_index) {
+  const auto set_loads = [&cluster, machine_index](double load, double speed) {
+    for (int index = 0; index < cluster.machine_count(); ++index) {
+      if (SimulatedProcess* process = cluster.FindProcess(index))
+        process->SetLoad(load, index == machine_index ? speed : 1);
+    }
+  };
+  set_loads(0.5, 0.5);
+  return [set_loads] { set_loads(0, 1); };
+}
+
 Task CutPower(SimulatedCluster& cluster, int /*machine_index*/) {
   for (int index = 0; index < cluster.machine_count(); ++index) cluster.KillNode(index, true);
   cluster.storage().CutPower();
@@ -132,6 +144,20 @@ Task JoinCluster(SimulatedCluster& cluster, int /*machine_index*/) {
   return [] {};
 }
 
+// Some machines are rolled back meanwhile, which may be too late.
+Task UpgradeCluster(SimulatedCluster& cluster, int /*machine_index*/) {
+  Scheduler& scheduler = cluster.scheduler();
+  Duration delay{};
+  for (int index = 0; index < cluster.machine_count(); ++index) {
+    scheduler.Schedule(delay, [&cluster, index] { cluster.InstallRelease(index, /*is_old=*/false); });
+    delay += scheduler.DrawDuration({}, std::chrono::seconds(2));
+    if (!scheduler.DrawChance(0.2)) continue;
+    scheduler.Schedule(delay + scheduler.DrawDuration({}, std::chrono::seconds(10)),
+                       [&cluster, index] { cluster.InstallRelease(index, /*is_old=*/true); });
+  }
+  return [] {};
+}
+
 // The simulated operator submits a stopped job again.
 Task StopJobs(SimulatedCluster& cluster, int /*machine_index*/) {
   if (Node* node = cluster.FindNode(cluster.FindLeaderMachine().value_or(0))) {
@@ -175,6 +201,7 @@ const std::vector<FaultKind>& GetFaultKinds() {
       // It outlasts the retention of the log entry that the paused node would write next.
       {"long-pause", PauseNode, false, std::chrono::seconds(40)},
       {"slow-node", SlowDownNode, false, std::chrono::seconds(15)},
+      {"overload", OverloadNode, false, std::chrono::seconds(10)},
       {"split-network", SplitNetwork},
       {"power-loss", CutPower},
       {"store-outage", StopStore},
@@ -188,11 +215,9 @@ const std::vector<FaultKind>& GetFaultKinds() {
 }
 
 const std::vector<FaultKind>& GetOperationKinds() {
-  static const std::vector<FaultKind> kinds = {{"shift-clock", ShiftClock},
-                                               {"leave", LeaveCluster},
-                                               {"join", JoinCluster},
-                                               {"stop-jobs", StopJobs},
-                                               {"successor-append", AppendAsSuccessor}};
+  static const std::vector<FaultKind> kinds = {{"shift-clock", ShiftClock}, {"leave", LeaveCluster},
+                                               {"join", JoinCluster},       {"upgrade", UpgradeCluster},
+                                               {"stop-jobs", StopJobs},     {"successor-append", AppendAsSuccessor}};
   return kinds;
 }
 

@@ -6,8 +6,10 @@
 #include <cmath>
 #include <deque>
 
+#include "checkpoint/manifest.h"
 #include "simulation/faults.h"
 #include "simulation/job_versions.h"
+#include "simulation/load_model.h"
 #include "simulation/simulated_job.h"
 
 namespace lockstep {
@@ -25,16 +27,21 @@ constexpr Duration kMaxLostBrokerTime = 5s;
 constexpr Duration kMaxSlowNetworkTime = 15s;
 constexpr double kSlowBytesPerSecond = 2.5e6;
 constexpr double kUsualLoad = 0.2;
+constexpr double kMinEfficiency = 0.85;
 
 const Scheduler* current_scheduler = nullptr;
+
+bool HasOrdinaryOptions(ScheduleKind kind) {
+  using enum ScheduleKind;
+  return kind != kFaults && kind != kFaultFree && kind != kSlowSink && kind != kUpgrade && kind != kEdits;
+}
 
 class Schedule {
  public:
   Schedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options)
       : workloads_(workloads),
         options_(options),
-        is_ordinary_(options.kind != ScheduleKind::kFaults && options.kind != ScheduleKind::kFaultFree &&
-                     options.kind != ScheduleKind::kEdits && options.kind != ScheduleKind::kSlowSink),
+        is_ordinary_(HasOrdinaryOptions(options.kind)),
         scheduler_(seed),
         cluster_(
             scheduler_,
@@ -55,6 +62,12 @@ class Schedule {
         break;
       case ScheduleKind::kSlowNode:
         RunSlowNode();
+        break;
+      case ScheduleKind::kUnevenLoad:
+        RunUnevenLoad();
+        break;
+      case ScheduleKind::kUpgrade:
+        RunUpgrade();
         break;
       case ScheduleKind::kSlowNetwork:
         RunSlowNetwork();
@@ -103,6 +116,7 @@ class Schedule {
     }
     cluster_.store_service().SetErrorProbability(scheduler_.DrawChoice<double>({0, 0.005, 0.03}));
     cluster_.sink_service().SetErrorProbability(scheduler_.DrawChoice<double>({0, 0.02, 0.2}));
+    if (scheduler_.DrawChance(0.7)) cluster_.StartWithOldRelease();
     StartCluster(3, 6);
     const Duration input_end_time = last_end_time + scheduler_.DrawDuration(100ms, 2s);
     AddJob(input_end_time, scheduler_.DrawChoice<Duration>({300ms, 1s, 1s, 3s}), true);
@@ -158,9 +172,80 @@ class Schedule {
     RequireStableAttempt("under a uniform overload");
     SetLoads(kUsualLoad);
     process.SetLoad(10 * kUsualLoad);
-    RequireStableAttempt("because of a hot key");
+    RequireStableKeyGroups();
     process.SetLoad(kUsualLoad, 0.1);
     RequireStandby(machine_index, kMaxSlowNodeTime, [&] { process.SetLoad(kUsualLoad); });
+  }
+
+  void RunUnevenLoad() {
+    StartCluster(3, 5);
+    AddJob(10min, 2s, true);
+    RunFor(10s);
+    LoadModel& model = load_model_.emplace(cluster_, *jobs_.front());
+    RequireStableAttempt("under a uniform overload");
+    RequireStableAttempt("because of varying speeds", [&] {
+      for (int index = 0; index < cluster_.machine_count(); ++index)
+        model.SetSpeed(index, static_cast<double>(scheduler_.DrawInteger(30, 100)) / 100);
+    });
+    for (int index = 0; index < cluster_.machine_count(); ++index) model.SetSpeed(index, 1);
+    const int machine_index = DrawVictim(cluster_);
+    model.SetSpeed(machine_index, 0.5);
+    RequireEfficiency(20s);
+    model.SetSpeed(machine_index, 1);
+    RequireEfficiency(2min);
+    model.SetHotKeyGroup(scheduler_.DrawInteger(0, kKeyGroupCount - 1));
+    RequireEfficiency(3min);
+    RequireStableKeyGroups();
+  }
+
+  void RequireEfficiency(Duration delay) {
+    ++result_.fault_count;
+    RunFor(delay);
+    if (load_model_->efficiency() >= kMinEfficiency) return;
+    throw PromiseViolation(fmt::format("{} s after a change of load, the job has {:.0f}% of the possible rate",
+                                       delay / 1s, 100 * load_model_->efficiency()));
+  }
+
+  void RequireStableKeyGroups() {
+    const auto list_owners = [this] {
+      const proto::Placement& placement = jobs_.front()->manifest().placement();
+      std::map<uint32_t, uint64_t> owners;
+      for (const auto& range : placement.ranges())
+        owners[range.key_group_end()] = placement.node_ids(static_cast<int>(range.node_index()));
+      return owners;
+    };
+    RunUntil("a checkpoint of all nodes",
+             [this] { return jobs_.front()->manifest().placement().node_ids_size() == cluster_.machine_count(); });
+    const std::map<uint32_t, uint64_t> owners = list_owners();
+    RunFor(1min);
+    if (list_owners() != owners) throw PromiseViolation("key groups have moved because of a hot key");
+  }
+
+  void RunUpgrade() {
+    cluster_.StartWithOldRelease();
+    StartCluster(2, 5);
+    AddJob(40s, 1s, true);
+    RunUntil("the nodes to join",
+             [this] { return jobs_.front()->manifest().placement().node_ids_size() == cluster_.machine_count(); });
+    for (int index = 1; index < cluster_.machine_count(); ++index) ReplaceNode(index, /*is_old=*/false);
+    RunFor(2 * kMaxUpgradeDelay);
+    ReplaceNode(1, /*is_old=*/true);
+    if (cluster_.HasNewVersion() || !cluster_.HasOldRelease(1))
+      throw PromiseViolation("a partial upgrade was not rolled back");
+    for (const int index : {0, 1}) ReplaceNode(index, /*is_old=*/false);
+    RunUntil("the version to rise", [this] { return cluster_.HasNewVersion(); });
+    ReplaceNode(0, /*is_old=*/true);
+    if (cluster_.HasOldRelease(0)) throw PromiseViolation("an old release has joined after the version rose");
+  }
+
+  void ReplaceNode(int machine_index, bool is_old) {
+    ++result_.fault_count;
+    const uint64_t node_id = cluster_.FindNode(machine_index)->node_id();
+    cluster_.InstallRelease(machine_index, is_old);
+    RunUntil("the next node to join", [&] {
+      const Node& node = *cluster_.FindNode(machine_index);
+      return node.node_id() != node_id && node.HasView();
+    });
   }
 
   void RunSlowNetwork() {
@@ -217,9 +302,12 @@ class Schedule {
     for (int index = 0; index < cluster_.machine_count(); ++index) cluster_.FindProcess(index)->SetLoad(load);
   }
 
-  void RequireStableAttempt(std::string_view condition) {
+  void RequireStableAttempt(std::string_view condition, const Task& on_second = [] {}) {
     const uint64_t attempt_id = jobs_.front()->record().attempt_id();
-    RunFor(1min);
+    for (Duration time{}; time < 1min; time += 1s) {
+      on_second();
+      RunFor(1s);
+    }
     if (jobs_.front()->record().attempt_id() == attempt_id) return;
     throw PromiseViolation(fmt::format("the job has restarted {}", condition));
   }
@@ -348,6 +436,7 @@ class Schedule {
   std::vector<std::unique_ptr<SimulatedJob>> jobs_;  // They outlive the nodes, whose sinks call them.
   SimulatedCluster cluster_;
   Duration queueing_delay_{};  // Of the slow machine of kSlowNetwork.
+  std::optional<LoadModel> load_model_;
   ScheduleResult result_;
 };
 

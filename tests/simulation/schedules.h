@@ -13,8 +13,13 @@ enum class ScheduleKind {
   // One lasting failure under the default checkpoint interval. Commits must resume within 10 s.
   kRecovery,
   // A busy node drops to a tenth of its speed, and recovers. Its work must move within a minute, stay away, and return.
-  // Before that, neither a node with ten times the work nor an overload of all may cause a move.
+  // Before that, an overload of all may move nothing, and a node with ten times the work must keep its key groups.
   kSlowNode,
+  // Varying speeds move nothing, and a hot key no key group. Work follows a node that drops to half speed and recovers.
+  // It needs a case with many partitions of equal size.
+  kUnevenLoad,
+  // A rolling upgrade. The version rises only after the last node, and a rollback succeeds only before that.
+  kUpgrade,
   // A node's network drops to 20 Mbit/s, and recovers. It must leave within 15 s, stay away, and return, and no other
   // node may be excluded.
   kSlowNetwork,

@@ -1,6 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/stored_message.h"
 #include "runtime/memory_budget.h"
 
 namespace lockstep {
@@ -10,6 +11,8 @@ using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 constexpr const char* kStoreName = "store";
+constexpr uint32_t kNewVersion = kStoreFormatVersion;
+constexpr uint32_t kOldVersion = kNewVersion - 1;
 
 }  // namespace
 
@@ -34,14 +37,18 @@ SimulatedCluster::~SimulatedCluster() {
 }
 
 int SimulatedCluster::AddMachine() {
-  machines_.emplace_back();
+  machines_.push_back({.has_old_release = starts_with_old_release_});
   StartNode(machine_count() - 1);
   return machine_count() - 1;
 }
 
 NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   NodeOptions options{.api_url = std::to_string(machine_index)};
+  options.release = HasOldRelease(machine_index) ? Release{"old", kOldVersion, kOldVersion}
+                                                 : Release{"new", kOldVersion, kNewVersion};
   if (is_ordinary_) return options;
+  options.upgrade_delay = scheduler_.DrawChoice<Duration>({{}, kMaxUpgradeDelay});
+  if (scheduler_.DrawChance(0.7)) options.move_cost = {};
   options.weight = scheduler_.DrawChoice<double>({1, 1, 2, 0.1});
   options.engine.parallelism = scheduler_.DrawChoice<int>({1, 1, 2, 3, 8});
   options.engine.memory_limit =
@@ -67,15 +74,24 @@ void SimulatedCluster::StartNode(int machine_index) {
   Machine& machine = machines_[machine_index];
   if (machine.node != nullptr) return;
   SimulatedProcess& process = *processes_.emplace_back(std::make_unique<SimulatedProcess>(scheduler_));
-  const auto on_exit = [this, machine_index, &process](const std::optional<proto::Failure>& failure) {
-    if (failure) scheduler_.RecordViolation("a node has exited: " + failure->message());
+  const auto on_exit = [this, machine_index, &process,
+                        is_old = machine.has_old_release](const std::optional<proto::Failure>& failure) {
+    if (failure && is_old && HasNewVersion()) {
+      machines_[machine_index].has_old_release = false;
+      machines_[machine_index].restarts_after_exit = true;
+    } else if (failure) {
+      scheduler_.RecordViolation("a node has exited: " + failure->message());
+    }
     scheduler_.Schedule(microseconds(100), [this, machine_index, &process] {
-      if (process.is_alive()) KillNode(machine_index, false);
+      if (!process.is_alive()) return;
+      KillNode(machine_index, false);
+      if (machines_[machine_index].restarts_after_exit) StartNode(machine_index);
     });
   };
   const NodeOptions options = DrawNodeOptions(machine_index);
   Transport& transport = network_.CreateTransport(process, machine_index);
   machine.process = &process;
+  machine.restarts_after_exit = false;
   machine.node =
       std::make_unique<Node>(options, process, transport, deletion_checker_.WrapStore(storage_->OpenStore(kStoreName)),
                              plan_provider_, scheduler_.DrawSeed(), on_exit);
@@ -86,8 +102,18 @@ void SimulatedCluster::KillNode(int machine_index, bool is_silent) {
   if (machine.node == nullptr) return;
   machine.process->Kill();
   network_.RemoveProcess(*machine.process, is_silent);
-  machine = {};
+  machine.process = nullptr;
+  machine.node.reset();
 }
+
+void SimulatedCluster::InstallRelease(int machine_index, bool is_old) {
+  Machine& machine = machines_[machine_index];
+  machine.has_old_release = is_old;
+  machine.restarts_after_exit = true;
+  if (machine.node != nullptr) machine.node->Leave();
+}
+
+bool SimulatedCluster::HasNewVersion() { return ReadLatestEntry(*observed_store_).cluster_version() == kNewVersion; }
 
 Node* SimulatedCluster::FindNode(int machine_index) { return machines_[machine_index].node.get(); }
 

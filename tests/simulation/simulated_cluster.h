@@ -12,6 +12,8 @@
 
 namespace lockstep {
 
+inline constexpr std::chrono::seconds kMaxUpgradeDelay{5};
+
 // Machines that run the product's Node on simulated processes, with their network, store and broker.
 class SimulatedCluster {
  public:
@@ -35,6 +37,15 @@ class SimulatedCluster {
   void StartNode(int machine_index);
   void KillNode(int machine_index, bool is_silent);
 
+  // Machines that are added from now on have a release that supports only the previous cluster version.
+  void StartWithOldRelease() { starts_with_old_release_ = true; }
+
+  // Lets the machine's node leave, and starts one of the old or the new release. If the cluster refuses the old
+  // release, the operator installs the new one.
+  void InstallRelease(int machine_index, bool is_old);
+  bool HasOldRelease(int machine_index) const { return machines_[machine_index].has_old_release; }
+  bool HasNewVersion();
+
   // Both return nullptr if the machine runs no node.
   Node* FindNode(int machine_index);
   SimulatedProcess* FindProcess(int machine_index);
@@ -47,6 +58,8 @@ class SimulatedCluster {
   struct Machine {
     SimulatedProcess* process = nullptr;
     std::unique_ptr<Node> node;
+    bool has_old_release = false;
+    bool restarts_after_exit = false;
   };
 
   NodeOptions DrawNodeOptions(int machine_index);
@@ -54,6 +67,7 @@ class SimulatedCluster {
   Scheduler& scheduler_;
   PlanProvider plan_provider_;
   bool is_ordinary_;
+  bool starts_with_old_release_ = false;
   bool uses_disk_;
   int grid_min_node_count_;
   RemoteService store_service_;

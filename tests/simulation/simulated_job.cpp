@@ -138,10 +138,9 @@ void SimulatedJob::ObserveLog() {
     const std::string previous_key = record_.manifest_key();
     record_ = record != nullptr ? *record : proto::JobRecord();
     if (record_.manifest_key() == previous_key) return;
-    const proto::Manifest manifest =
-        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()) : proto::Manifest();
-    if (record != nullptr) spec_.set_sql(manifest.spec().sql());
-    saved_checkpoint_id_ = manifest.checkpoint_id();
+    manifest_ = record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()) : proto::Manifest();
+    if (record != nullptr) spec_.set_sql(manifest_.spec().sql());
+    saved_checkpoint_id_ = manifest_.checkpoint_id();
     if (saved_checkpoint_id_ >= released_checkpoint_id_) return;
     RecordViolation(fmt::format("P2: the log is back at checkpoint {}, after checkpoint {} was acknowledged",
                                 saved_checkpoint_id_, released_checkpoint_id_));

@@ -39,6 +39,7 @@ class SimulatedJob {
   uint64_t edit_count() const { return edit_count_; }  // Of those that a leader has confirmed.
   uint64_t saved_checkpoint_id() const { return saved_checkpoint_id_; }
   const proto::JobRecord& record() const { return record_; }
+  const proto::Manifest& manifest() const { return manifest_; }
   bool HasEnded() const;
 
   // The number of epochs that the batch size forces on one node; 0 for the default size.
@@ -67,6 +68,7 @@ class SimulatedJob {
   bool is_live_ = false;
   proto::JobRecord record_;
   uint64_t edit_count_ = 0;
+  proto::Manifest manifest_;
   uint64_t saved_checkpoint_id_ = 0;
   uint64_t released_checkpoint_id_ = 0;
   std::map<int, MarkerHistory> marker_histories_;  // By table index.

@@ -13,7 +13,7 @@ constexpr int kMaxAppendAttemptCount = 200;
 void CheckLeaderCanReadEntry(ObjectStore& store, const proto::LogEntry& entry) {
   if (entry.run_id() != 0 || !entry.has_leader()) return;
   const std::optional<std::string> bytes = store.Read(GetLogKey(entry.sequence()));
-  if (!bytes || GetFormatVersion(*bytes) == kStoreFormatVersion) return;
+  if (!bytes || GetFormatVersion(*bytes) >= kStoreFormatVersion) return;
   throw PlanError(
       "the predecessor's cluster runs an earlier release, which cannot retire a job. Upgrade that cluster first; if "
       "its nodes have ended, start one node of this release on its store");

@@ -14,6 +14,7 @@ namespace {
 // The busiest node's utilization, relative to the mean of the others, and for how many samples on balance.
 constexpr double kMinImbalance = 1.7;
 constexpr int kMinImbalanceScore = 4;
+constexpr double kMinBusyThreadCount = 0.7;  // Of a suspect.
 
 constexpr size_t kMaxMeasuredNodeCount = 4;
 constexpr int kRequiredSlowCount = 3;
@@ -23,13 +24,20 @@ constexpr Duration kDelayAfterFastResult = std::chrono::seconds(25);
 
 }  // namespace
 
-void SlowNodeDetector::HandleLoad(const proto::Load& load) {
+void SlowNodeDetector::HandleLoads(const std::vector<proto::NodeLoad>& loads) {
+  proto::NodeLoad busiest;
+  double utilization_sum = 0;
+  for (const proto::NodeLoad& load : loads) {
+    const double utilization = load.utilization();
+    utilization_sum += utilization;
+    if (utilization * load.thread_count() >= kMinBusyThreadCount && utilization > busiest.utilization()) busiest = load;
+  }
   const int other_count = view_.members_size() - 1;
-  const double other_utilization_sum = load.utilization_sum() - load.max_utilization();
-  const bool is_imbalanced = load.max_utilization() * other_count > kMinImbalance * other_utilization_sum;
+  const double max_utilization = busiest.utilization();
+  const bool is_imbalanced = max_utilization * other_count > kMinImbalance * (utilization_sum - max_utilization);
   imbalance_score_ = std::clamp(imbalance_score_ + (is_imbalanced ? 1 : -1), 0, kMinImbalanceScore);
   if (other_count == 0 || imbalance_score_ < kMinImbalanceScore || suspect_id_ != 0) return;
-  suspect_id_ = load.busiest_node_id();
+  suspect_id_ = busiest.node_id();
   slow_count_ = 0;
   RequestSpeeds();
 }

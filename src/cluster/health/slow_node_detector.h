@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "cluster/node_context.h"
 
@@ -18,8 +19,8 @@ class SlowNodeDetector {
                    std::function<void(const proto::Command&)> send_command)
       : context_(context), view_(view), send_command_(std::move(send_command)), scope_(context.executor) {}
 
-  // `load` is that of the whole view, about once a second.
-  void HandleLoad(const proto::Load& load);
+  // `loads` are those of the whole view, about once a second.
+  void HandleLoads(const std::vector<proto::NodeLoad>& loads);
   void HandleSpeed(uint64_t node_id, double speed);
 
  private:

@@ -4,21 +4,15 @@
 
 #include <algorithm>
 
+#include "runtime/memory_budget.h"
+
 namespace lockstep {
 namespace {
 
-constexpr double kMinBusyThreadCount = 0.7;
 // Several periods of a control group's CPU quota.
 constexpr Duration kMeasurementTime = std::chrono::milliseconds(300);
 
 }  // namespace
-
-void MergeLoad(const proto::Load& load, proto::Load& total) {
-  total.set_utilization_sum(total.utilization_sum() + load.utilization_sum());
-  if (load.max_utilization() <= total.max_utilization()) return;
-  total.set_max_utilization(load.max_utilization());
-  total.set_busiest_node_id(load.busiest_node_id());
-}
 
 SpeedMonitor::SpeedMonitor(NodeContext& context, Standby& standby, std::function<void(proto::Report)> send_report)
     : context_(context),
@@ -27,28 +21,40 @@ SpeedMonitor::SpeedMonitor(NodeContext& context, Standby& standby, std::function
       sample_time_(context.environment.GetMonotonicTime()),
       scope_(context.executor) {}
 
-proto::Load SpeedMonitor::SampleLoad() {
+proto::NodeLoad SpeedMonitor::SampleLoad(const proto::SubtreeMetrics& metrics) {
   const Duration now = context_.environment.GetMonotonicTime();
   const Duration compute_time = context_.environment.GetComputeTime();
   const std::chrono::duration<double> busy_time = compute_time - std::exchange(compute_time_, compute_time);
   const double busy_thread_count = busy_time / std::max(now - std::exchange(sample_time_, now), kTickInterval);
-  proto::Load load;
-  load.set_utilization_sum(std::min(busy_thread_count / context_.options.engine.parallelism, 1.0));
-  if (busy_thread_count >= kMinBusyThreadCount) {
-    load.set_max_utilization(load.utilization_sum());
-    load.set_busiest_node_id(context_.member.node_id());
+  proto::NodeLoad load;
+  load.set_node_id(context_.member.node_id());
+  load.set_thread_count(context_.options.engine.parallelism);
+  load.set_utilization(static_cast<float>(std::min(busy_thread_count / load.thread_count(), 1.0)));
+  load.set_state_capacity_bytes(MemoryBudget(context_.options.engine.memory_limit).state);
+  // If no task has ended, half of the utilization counts as keyed.
+  int64_t keyed_time_ns = 1;
+  int64_t task_time_ns = 2;
+  for (const auto& [attempt_id, attempt] : metrics.attempts()) {
+    keyed_time_ns += attempt.keyed_time_ns() - previous_attempts_[attempt_id].keyed_time_ns();
+    task_time_ns += attempt.busy_time_ns() - previous_attempts_[attempt_id].busy_time_ns();
+    load.set_state_bytes(load.state_bytes() + attempt.state_bytes());
+    if (attempt.restoring_node_count() != 0) load.set_is_restoring(true);
   }
+  previous_attempts_ = metrics.attempts();
+  load.set_keyed_utilization(load.utilization() *
+                             std::min(static_cast<float>(keyed_time_ns) / static_cast<float>(task_time_ns), 1.0F));
   return load;
 }
 
 void SpeedMonitor::HandleCommand(const proto::Command& command) {
   const uint64_t node_id = context_.member.node_id();
-  if (std::ranges::count(command.measure_speed().node_ids(), node_id) != 0) {
+  const bool is_for_balancing = command.measure_speed().is_for_balancing();
+  if (is_for_balancing || std::ranges::count(command.measure_speed().node_ids(), node_id) != 0) {
     scope_.RunBlocking(
         [&environment = context_.environment] { return environment.MeasureSpeed(kMeasurementTime); },
-        [this](double speed) {
+        [this, is_for_balancing](double speed) {
           proto::Report report;
-          report.set_speed(speed);
+          is_for_balancing ? report.set_balancing_speed(speed) : report.set_speed(speed);
           send_report_(std::move(report));
         },
         [](const proto::Failure& failure) { spdlog::warn("measuring the speed: {}", failure.message()); });

@@ -7,16 +7,14 @@
 
 namespace lockstep {
 
-void MergeLoad(const proto::Load& load, proto::Load& total);
-
-// One node's side of SlowNodeDetector: reports its load, measures its speed, and goes into standby. Use it on the
-// executor.
+// One node's side of SlowNodeDetector and LoadBalancer: reports its load, measures its speed, and goes into standby.
+// Use it on the executor.
 class SpeedMonitor {
  public:
   SpeedMonitor(NodeContext& context, Standby& standby, std::function<void(proto::Report)> send_report);
 
-  // Since the previous call.
-  proto::Load SampleLoad();
+  // Since the previous call. `metrics` are those of this node alone.
+  proto::NodeLoad SampleLoad(const proto::SubtreeMetrics& metrics);
 
   // Ignores the commands that concern attempts or other nodes.
   void HandleCommand(const proto::Command& command);
@@ -27,6 +25,7 @@ class SpeedMonitor {
   std::function<void(proto::Report)> send_report_;
   Duration sample_time_;
   Duration compute_time_{};
+  google::protobuf::Map<uint64_t, proto::AttemptMetrics> previous_attempts_;
   TaskScope scope_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "checkpoint/manifest.h"
 #include "cluster/jobs/key_group_placement.h"
+#include "cluster/membership/member_factors.h"
 
 namespace lockstep {
 namespace {
@@ -132,15 +133,17 @@ std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weig
 proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                  const google::protobuf::RepeatedPtrField<proto::Member>& members) {
   proto::Placement placement;
+  std::vector<double> key_group_weights;
   std::vector<double> node_weights;
   for (const proto::Member& member : members) {
     placement.add_node_ids(member.node_id());
-    node_weights.push_back(member.weight());
+    key_group_weights.push_back(member.weight() * GetFactors(member).key_groups);
+    node_weights.push_back(member.weight() * GetFactors(member).partitions);
   }
   const proto::Placement& previous = manifest.placement();
   const std::vector<int> new_node_indexes = MapNodeIndexes(previous, placement);
 
-  AddKeyGroupRanges(previous, new_node_indexes, node_weights, placement);
+  AddKeyGroupRanges(previous, new_node_indexes, key_group_weights, placement);
 
   std::vector<double> node_loads(node_weights.size());
   for (const proto::TablePartitions& table : manifest.tables()) {
@@ -157,6 +160,28 @@ proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest
     assigned.mutable_node_indexes()->Add(node_indexes.begin(), node_indexes.end());
   }
   return placement;
+}
+
+std::vector<NodeShare> ComputeNodeShares(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                         const proto::Placement& placement) {
+  std::vector<NodeShare> shares(placement.node_ids_size());
+  uint32_t begin = 0;
+  for (const proto::Placement::Range& range : placement.ranges()) {
+    const double size = range.key_group_end() - std::exchange(begin, range.key_group_end());
+    shares.at(range.node_index()).key_groups += size / kKeyGroupCount;
+  }
+  LOCKSTEP_CHECK(placement.tables_size() == manifest.tables_size(), "a placement has {} of {} tables",
+                 placement.tables_size(), manifest.tables_size());
+  for (int position = 0; position < manifest.tables_size(); ++position) {
+    const proto::TablePartitions& table = manifest.tables(position);
+    const bool is_bounded = plan.connectors.sources.at(table.table_index())->IsBounded();
+    const std::vector<double> weights = EstimatePartitionWeights(manifest, table, is_bounded);
+    const double total_weight = SumWeights(weights) * manifest.tables_size();
+    const auto& node_indexes = placement.tables(position).node_indexes();
+    for (int index = 0; index < node_indexes.size(); ++index)
+      shares.at(node_indexes[index]).partitions += weights.at(index) / total_weight;
+  }
+  return shares;
 }
 
 std::set<int> ListReceivingNodes(const proto::Placement& previous, const proto::Placement& next) {

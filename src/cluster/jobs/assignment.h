@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/balancing/share_planner.h"
 #include "cluster/control.pb.h"
 #include "runtime/engine.h"
 
@@ -18,6 +19,10 @@ std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weig
 // Adapts the placement of `manifest` to `members`. Unbounded partitions are weighted by the rows that they have had.
 proto::Placement ChoosePlacement(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                  const google::protobuf::RepeatedPtrField<proto::Member>& members);
+
+// By node index. `manifest` gives the partitions' weights.
+std::vector<NodeShare> ComputeNodeShares(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                         const proto::Placement& placement);
 
 // Returns the indexes in `next` of the nodes that gain key groups.
 std::set<int> ListReceivingNodes(const proto::Placement& previous, const proto::Placement& next);

@@ -306,6 +306,7 @@ void AttemptCoordinator::DescribeAttempt(JobStatus& status) const {
   status.has_attempt = true;
   status.last_checkpoint = last_checkpoint_;
   status.metrics = metrics_;
+  status.placement = placement_;
   commit_recorder_.AddErrors(status.metrics);
   status.has_all_metrics = std::cmp_greater_equal(metrics_.reading_node_count(), node_count_);
   status.offset_commit_errors = offset_committer_.GetErrors();

@@ -44,6 +44,8 @@ proto::AttemptMetrics EncodeMetrics(const EngineMetrics& metrics) {
   encoded.set_open_group_count(metrics.open_group_count);
   encoded.set_state_bytes(metrics.state_bytes);
   encoded.set_busy_time_ns(metrics.busy_time.count());
+  encoded.set_keyed_time_ns(metrics.keyed_time.count());
+  encoded.set_restoring_node_count(metrics.is_restoring ? 1 : 0);
   encoded.set_blocked_time_ns(metrics.blocked_time.count());
   encoded.set_is_output_blocked(metrics.is_output_blocked);
   for (const QueryMetrics& query : metrics.queries) {
@@ -80,6 +82,8 @@ void MergeMetrics(const proto::AttemptMetrics& metrics, proto::AttemptMetrics& t
   total.set_open_group_count(total.open_group_count() + metrics.open_group_count());
   total.set_state_bytes(total.state_bytes() + metrics.state_bytes());
   total.set_busy_time_ns(total.busy_time_ns() + metrics.busy_time_ns());
+  total.set_keyed_time_ns(total.keyed_time_ns() + metrics.keyed_time_ns());
+  total.set_restoring_node_count(total.restoring_node_count() + metrics.restoring_node_count());
   total.set_blocked_time_ns(std::max(total.blocked_time_ns(), metrics.blocked_time_ns()));
   total.set_is_output_blocked(total.is_output_blocked() || metrics.is_output_blocked());
   total.set_unpublished_bytes(total.unpublished_bytes() + metrics.unpublished_bytes());

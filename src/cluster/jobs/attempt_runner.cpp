@@ -11,6 +11,7 @@
 #include "checkpoint/store_layout.h"
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/attempt_metrics.h"
+#include "cluster/jobs/dataflow_hash.h"
 #include "cluster/jobs/input_validation.h"
 #include "cluster/publishing/sink_layouts.h"
 #include "formats/compression.h"
@@ -114,6 +115,7 @@ void AttemptRunner::Start() {
           restoration.compiled_plan = {std::move(spec_bytes), plan_provider(manifest.spec())};
         }
         CheckPlanIdentity(*restoration.compiled_plan.plan, manifest, address);
+        CheckDataflowHash(*restoration.compiled_plan.plan, start, address);
         restoration.compiled_plan.outage_monitors =
             InheritOutageMonitors(*restoration.compiled_plan.plan, manifest, start);
         restoration.assignment = DecodeAssignment(start.placement(), manifest);
@@ -250,7 +252,7 @@ void AttemptRunner::ReportFirstOutput() {
 proto::AttemptMetrics AttemptRunner::GetMetrics() const {
   proto::AttemptMetrics metrics = engine_ != nullptr ? EncodeMetrics(engine_->GetMetrics()) : proto::AttemptMetrics();
   metrics.set_transferred_state_bytes(state_cache_->transferred_bytes());
-  if (publisher_) publisher_->AddMetrics(metrics);
+  publisher_ ? publisher_->AddMetrics(metrics) : metrics.set_restoring_node_count(1);
   return metrics;
 }
 

@@ -12,6 +12,7 @@
 #include "checkpoint/table_snapshots.h"
 #include "cluster/backoff.h"
 #include "cluster/jobs/assignment.h"
+#include "cluster/jobs/dataflow_hash.h"
 #include "cluster/jobs/partition_discovery.h"
 #include "formats/compression.h"
 #include "job_change/job_change.h"
@@ -179,6 +180,7 @@ void JobCoordinator::LaunchAttempt() {
   start.set_job_count(callbacks_.count_active_jobs());
   start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
   *start.mutable_placement() = ChoosePlacement(*job_.plan, *job_.manifest, view_->members());
+  SetDataflowHash(*job_.plan, *view_, start);
   SetPrecedingOutages(job_.outage_monitors, start);
   callbacks_.send_command(command);
 

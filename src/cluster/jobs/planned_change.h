@@ -10,7 +10,7 @@
 
 namespace lockstep {
 
-// Prepares the jobs for joining and leaving nodes, on the leader. First the nodes that will gain key groups download
+// Prepares the jobs for a change of view, on the leader. First the nodes that will gain key groups download
 // their state while the jobs run. That only fills caches, so it may fail or be skipped. Then every job takes a last
 // checkpoint. Neither step times out while it transfers state. Use it on the executor.
 class PlannedChange {
@@ -28,6 +28,9 @@ class PlannedChange {
 
   // Ends the downloads after at most `timeout`, for a node that must leave.
   void LimitPreloadTime(Duration timeout);
+
+  bool has_requested_checkpoints() const { return has_requested_checkpoints_; }
+  bool IsPreloading(uint64_t node_id) const { return completed_counts_.contains(node_id); }
 
   void HandleProgress(uint64_t node_id, const proto::PreloadProgress& progress);
   void HandleTick();

@@ -9,6 +9,7 @@ namespace lockstep {
 namespace {
 
 constexpr int kDeferralTicks = CountTicks(1500);
+constexpr int kOlderNodeDelayFactor = 3;
 constexpr int kMinPauseTicks = CountTicks(1500);
 constexpr Duration kPollDelayAfterFailure = std::chrono::seconds(1);
 
@@ -45,6 +46,7 @@ void Election::PausePolling() {
 void Election::HandleNewView() {
   pause_tick_count_ = 0;
   has_joined_ = true;
+  awaits_older_nodes_ = false;
   unjoined_group_.Reset();
 }
 
@@ -64,14 +66,33 @@ void Election::Poll() {
   if (pause_tick_count_ > 0 || start_time < next_poll_time_ || std::exchange(is_busy_, true)) return;
   poll_tick_count_ = 0;
   scope_.RunBlocking(
-      [store = context_.store, sequence = latest_entry_.sequence()] { return ReadEntryAfter(*store, sequence); },
+      [store = context_.store, sequence = latest_entry_.sequence(), member = context_.member] {
+        std::optional<proto::LogEntry> entry = ReadEntryAfter(*store, sequence);
+        if (entry) CheckClusterVersion(member, *entry);
+        return entry;
+      },
       [this, start_time](std::optional<proto::LogEntry> entry) {
         is_busy_ = false;
-        if (entry) latest_entry_ = std::move(*entry);
+        if (entry) SetLatestEntry(std::move(*entry));
         DelayNextPoll(start_time);
         HandleEntry();
       },
       [this](const proto::Failure& failure) { HandleFailure(failure); });
+}
+
+void Election::SetLatestEntry(proto::LogEntry entry) {
+  const bool is_older = !SupportsClusterVersion(context_.member, entry.cluster_version()) && entry.run_id() == 0;
+  // The followers of a leader that has just left may be about to replace it.
+  if (is_older && entry.node_count() > 1) DeferCandidacy(kOlderNodeDelayFactor);
+  // Only a growing log shows that its nodes are alive.
+  const bool has_older_nodes = is_older && latest_entry_.sequence() != 0;
+  if (!std::exchange(awaits_older_nodes_, has_older_nodes) && has_older_nodes) {
+    spdlog::warn(
+        "release {} cannot join the cluster, whose nodes have an earlier release. This node waits, and takes over the "
+        "jobs when all of them have stopped",
+        context_.member.release());
+  }
+  latest_entry_ = std::move(entry);
 }
 
 void Election::DelayNextPoll(Duration start_time) {
@@ -91,7 +112,10 @@ void Election::HandleEntry() {
   ObserveSequence(latest_entry_.sequence(), latest_entry_.append_delay_ms());
   if (!callbacks_.on_entry(latest_entry_)) return;
   const bool is_vacant = !HasLiveLeader();
-  if (!is_vacant && unjoined_group_.OutnumbersView(latest_entry_)) {
+  if (!is_vacant && !SupportsClusterVersion(context_.member, latest_entry_.cluster_version())) {
+    // A term of this node would lock the remaining older nodes out, so they replace their leader first.
+    if (awaits_older_nodes_) DeferCandidacy(kOlderNodeDelayFactor);
+  } else if (!is_vacant && unjoined_group_.OutnumbersView(latest_entry_)) {
     spdlog::warn("replacing the leader of term {} at {}: more nodes cannot reach it than the {} that it leads",
                  latest_entry_.term(), latest_entry_.leader().address(), latest_entry_.node_count());
     StartTerm();
@@ -129,6 +153,7 @@ void Election::StartTerm() {
   entry.set_term(entry.sequence());
   entry.set_writer_id(context_.random());
   *entry.mutable_leader() = context_.member;
+  entry.set_cluster_version(ChooseClusterVersion(context_.member, latest_entry_));
   entry.clear_join_contacts();
   // An append makes two requests, and a poll may have made only one.
   entry.set_append_delay_ms(EstimateAppendDelayMs(entry.append_delay_ms(), 2 * poll_tick_count_));

@@ -33,6 +33,9 @@ class Election {
   UnjoinedGroup& unjoined_group() { return unjoined_group_; }
   bool is_candidate() const { return is_candidate_; }  // The entry that starts its term is being written.
 
+  // Whether the node stays out of a running cluster whose version it no longer supports.
+  bool awaits_older_nodes() const { return awaits_older_nodes_; }
+
   // Whether another node leads in the latest entry, and its lease has not expired.
   bool HasLiveLeader() const;
 
@@ -59,6 +62,7 @@ class Election {
   void Poll();
 
  private:
+  void SetLatestEntry(proto::LogEntry entry);
   void DelayNextPoll(Duration start_time);
   void HandleEntry();
   void ContactLeader();
@@ -79,6 +83,7 @@ class Election {
   uint64_t dead_term_ = 0;
   int contact_count_ = 0;  // The polls that have found a leader.
   bool has_joined_ = false;
+  bool awaits_older_nodes_ = false;
   bool is_busy_ = false;
   bool is_candidate_ = false;
   TaskScope scope_;

@@ -74,7 +74,18 @@ void Membership::ClearFailureReports() {
   }
 }
 
+uint32_t Membership::GetMaxCommonVersion() const {
+  uint32_t version = UINT32_MAX;
+  for (const proto::Member& member : members_) version = std::min(version, member.max_cluster_version());
+  for (const auto& [node_id, member] : joining_) version = std::min(version, member.max_cluster_version());
+  return version;
+}
+
 void Membership::ApplyPlannedChanges() {
+  for (proto::Member& member : members_) {
+    if (planned_factors_.contains(member.node_id())) SetFactors(planned_factors_.at(member.node_id()), member);
+  }
+  planned_factors_.clear();
   std::vector<size_t> indexes = std::exchange(vacant_indexes_, {});
   for (auto& [node_id, member] : std::exchange(joining_, {})) {
     members_.push_back(std::move(member));

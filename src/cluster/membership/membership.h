@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "cluster/membership/member_factors.h"
 #include "common/environment.h"
 
 namespace lockstep {
@@ -33,7 +34,15 @@ class Membership {
   // reporter only if it was part of more failed links.
   uint64_t ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id);
 
-  bool HasPlannedChanges() const { return !joining_.empty() || !leaving_.empty(); }
+  // `factors` are by node id, and replace those that are not applied yet.
+  void PlanFactors(std::map<uint64_t, NodeShare> factors) { planned_factors_ = std::move(factors); }
+
+  // Returns the latest cluster version that all members and joining nodes support.
+  uint32_t GetMaxCommonVersion() const;
+
+  bool HasLeavingNodes() const { return !leaving_.empty(); }
+  bool HasPlannedFactors() const { return !planned_factors_.empty(); }
+  bool HasPlannedChanges() const { return !joining_.empty() || HasLeavingNodes() || HasPlannedFactors(); }
   bool IsLeaderLeaving() const { return leaving_.contains(members_.front().node_id()); }
 
   // Joining nodes first take the indexes of those just excluded, so that the other nodes keep their peers.
@@ -56,6 +65,7 @@ class Membership {
   std::vector<proto::Member> members_;
   std::map<uint64_t, proto::Member> joining_;
   std::set<uint64_t> leaving_;
+  std::map<uint64_t, NodeShare> planned_factors_;
   std::vector<size_t> vacant_indexes_;  // In the order of the exclusions.
   std::map<uint64_t, History> histories_;
 };

@@ -300,6 +300,7 @@ EngineMetrics EpochExecutor::GetMetrics() const {
   metrics.epoch_count = finished_epoch_count_;
   metrics.spilled_bytes = context_.memory->pages->written_bytes();
   for (const auto& [index, executor] : operators_) executor->AddQueryMetrics(metrics.queries);
+  for (const auto& [index, executor] : operators_) metrics.keyed_time += executor->GetKeyedTime();
   return metrics;
 }
 

@@ -57,6 +57,9 @@ class OperatorExecutor {
 
   virtual void AddQueueTimes(QueueTimes& times) const LOCKSTEP_IN_EVENT;
   void AddQueryMetrics(std::vector<QueryMetrics>& queries) const LOCKSTEP_IN_EVENT;
+  Duration GetKeyedTime() const LOCKSTEP_IN_EVENT {
+    return step_.distribution == Distribution::kLocal ? Duration{} : busy_time_;
+  }
 
  protected:
   struct ShardInput {

@@ -44,7 +44,8 @@ std::optional<MonitoringResponse> FindPageAsset(const std::string& path) {
 MonitoringResponse ReportLiveness(const NodeStatus&) { return MakeJsonResponse(200, {{"is_alive", true}}); }
 
 MonitoringResponse ReportReadiness(const NodeStatus& status) {
-  return MakeJsonResponse(status.is_member ? 200 : 503, {{"is_member", status.is_member}});
+  // A rolling update replaces the next older node only once this one is ready.
+  return MakeJsonResponse(status.is_member || status.awaits_older_nodes ? 200 : 503, {{"is_member", status.is_member}});
 }
 
 MonitoringResponse ReportHealth(const NodeStatus& status) {
@@ -60,6 +61,7 @@ MonitoringResponse ReportMetrics(const NodeStatus& status) {
 
 MonitoringResponse ReportRole(const NodeStatus& status) {
   return MakeJsonResponse(200, {{"version", LOCKSTEP_VERSION},
+                                {"awaits_older_nodes", status.awaits_older_nodes},
                                 {"is_member", status.is_member},
                                 {"is_leader", status.cluster.has_value()},
                                 {"store_error", status.store_error},

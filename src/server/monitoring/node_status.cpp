@@ -18,6 +18,7 @@ std::optional<NodeStatus> QueryNodeStatus(Node& node) {
   std::future<NodeStatus> future = promise->get_future();
   node.CallLeader([&node, promise](Leader* leader, const std::string& leader_url) {
     NodeStatus status{.is_member = node.HasView(), .leader_url = node.KnowsLiveLeader() ? leader_url : ""};
+    status.awaits_older_nodes = node.AwaitsOlderNodes();
     if (!status.is_member) status.store_error = node.store_failure().message();
     if (leader != nullptr) status.cluster = leader->GetStatus();
     promise->set_value(std::move(status));

@@ -14,6 +14,7 @@ struct NodeStatus {
   std::string leader_url;                // Empty on the leader, and if no live leader is known.
   std::string store_error;               // Of a node that is not a member, or empty.
   std::optional<ClusterStatus> cluster;  // Only on the leader.
+  bool awaits_older_nodes = false;       // See Election.
 };
 
 std::string DescribeMissingLeader(const std::string& store_error);

@@ -28,6 +28,14 @@ struct MetricDefinition {
   Conversion conversion = Conversion::kNone;
 };
 
+constexpr MetricDefinition kMemberMetrics[] = {
+    {"lockstep_member_utilization_ratio", "/utilization",
+     "Share of the last second in which the node's workers were busy."},
+    {"lockstep_member_state_bytes", "/state_bytes", "Size of the node's operator state."},
+    {"lockstep_member_key_group_ratio", "/key_group_share", "The node's share of the key groups."},
+    {"lockstep_member_partition_ratio", "/partition_share", "The node's share of the input."},
+};
+
 constexpr MetricDefinition kJobMetrics[] = {
     {"lockstep_job_recoveries_total", "/recovery_count", "Attempts that followed a failure."},
     {"lockstep_job_checkpointed_events_total", "/input_events", "Input events up to the last checkpoint."},
@@ -179,6 +187,16 @@ std::string FormatClusterMetrics(const ClusterStatus& status, int64_t wall_time_
   metrics.AddSample("lockstep_cluster_lost_nodes", "Nodes that were lost in the last hour and have not rejoined.",
                     static_cast<double>(status.lost_nodes.size()));
   metrics.AddSample("lockstep_cluster_term", "Grows with every change of leader.", static_cast<double>(status.term));
+  metrics.AddSample("lockstep_cluster_version", "The version of the nodes' messages and of the store's format.",
+                    status.cluster_version);
+  if (!status.members.empty()) {
+    metrics.AddSample("lockstep_cluster_recommended_nodes", "Nodes that the measured load needs, for an autoscaler.",
+                      status.recommended_node_count);
+  }
+  for (const MemberStatus& member : status.members) {
+    const Json node = FormatMember(member, /*is_leader=*/&member == &status.members.front());
+    metrics.AddFields(kMemberMetrics, node, {{"address", GetLabelValue(node["address"])}}, wall_time_ms);
+  }
   for (const JobStatus& job : status.jobs) AddJobMetrics(FormatJobStatus(job), wall_time_ms, metrics);
   return metrics.Serialize();
 }

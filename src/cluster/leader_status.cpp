@@ -1,0 +1,55 @@
+// The methods of Leader that describe the cluster.
+
+#include "checkpoint/cluster_log.h"
+#include "cluster/balancing/cluster_shares.h"
+#include "cluster/leader.h"
+
+namespace lockstep {
+
+std::vector<JobStatus> Leader::ListActiveJobs() const {
+  std::vector<JobStatus> jobs;
+  for (const proto::JobRecord& record : log_.entry().jobs()) {
+    if (IsJobActive(record)) jobs.push_back(GetCoordinatorStatus(record));
+  }
+  return jobs;
+}
+
+void Leader::AddMemberStatuses(ClusterStatus& status) const {
+  const std::vector<NodeShare> shares = ComputeCurrentShares(status.jobs, *view_);
+  std::set<uint64_t> member_ids;
+  for (const proto::Member& member : membership_.members()) member_ids.insert(member.node_id());
+  for (int index = 0; index < view_->members_size(); ++index) {
+    const proto::Member& member = view_->members(index);
+    if (!member_ids.contains(member.node_id())) continue;
+    status.members.push_back({member, node_loads_.empty() ? std::nullopt : std::optional(node_loads_[index]),
+                              shares[index], planned_change_ && planned_change_->IsPreloading(member.node_id())});
+  }
+}
+
+MoveStatus Leader::GetMoveStatus() const {
+  MoveStatus move{.has_requested_checkpoints = planned_change_->has_requested_checkpoints()};
+  if (membership_.joining_count() != 0) move.reasons.emplace_back("join");
+  if (membership_.HasLeavingNodes()) move.reasons.emplace_back("leave");
+  if (membership_.HasPlannedFactors()) move.reasons.emplace_back("load");
+  if (IsUpgradeDue()) move.reasons.emplace_back("upgrade");
+  return move;
+}
+
+ClusterStatus Leader::GetStatus() const {
+  ClusterStatus status{.term = log_.entry().term(),
+                       .cluster_version = log_.entry().cluster_version(),
+                       .time_until_upgrade = GetTimeUntilUpgrade()};
+  for (const proto::JobRecord& record : log_.entry().jobs()) {
+    JobStatus& job = status.jobs.emplace_back(GetCoordinatorStatus(record));
+    if (const auto monitor = monitors_.find(record.name()); monitor != monitors_.end()) monitor->second.AddFigures(job);
+  }
+  status.lost_nodes.assign(log_.entry().lost_nodes().begin(), log_.entry().lost_nodes().end());
+  // Before the term's first view no node is a member, as /readyz reports.
+  if (!view_) return status;
+  AddMemberStatuses(status);
+  status.recommended_node_count = recommender_->RecommendNodeCount(status.jobs);
+  if (planned_change_) status.move = GetMoveStatus();
+  return status;
+}
+
+}  // namespace lockstep
