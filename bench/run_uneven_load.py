@@ -74,7 +74,7 @@ def measure_run(arguments: argparse.Namespace, has_slow_node: bool) -> tuple[flo
         start_time = time.monotonic()
         attempt_starts: dict[int, tuple[float, int]] = {}  # The time and the restored events, by attempt id.
         times: dict[int, float] = {}  # By the count of events that were read.
-        while (job := fetch_json(url).get("jobs", [{}])[0]).get("state", "running") == "running":
+        while (job := fetch_json(url).get("jobs", [{}])[0]).get("state") not in {"finished", "failed"}:
             if attempt := job.get("attempt"):
                 now = time.monotonic() - start_time
                 _, restored_count = attempt_starts.setdefault(attempt["id"], (now, job["input_events"]))

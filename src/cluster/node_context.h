@@ -67,7 +67,7 @@ struct NodeOptions {
   Release release = GetProgramRelease();
   // These three apply while the node leads.
   bool balances_load = true;
-  Duration move_cost = std::chrono::seconds(2);  // The time that the jobs lose in a move, besides its restore.
+  Duration move_cost = std::chrono::seconds(3);  // The time that the jobs lose in a move, besides its restore.
   Duration upgrade_delay = kDefaultUpgradeDelay;
 };
 

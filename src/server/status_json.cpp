@@ -110,6 +110,7 @@ Json FormatAttempt(const JobStatus& status) {
                   {"unpublished_bytes", metrics.unpublished_bytes()},
                   {"busy_seconds", ToSeconds(metrics.busy_time_ns())},
                   {"blocked_seconds", ToSeconds(metrics.blocked_time_ns())},
+                  {"has_all_metrics", status.has_all_metrics && metrics.restoring_node_count() == 0},
                   {"restoring_nodes", metrics.restoring_node_count()},
                   {"is_blocked", metrics.is_output_blocked()},
                   {"watermark_holders", Json::array()},

@@ -179,12 +179,17 @@ int Simulate(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   using lockstep::ScheduleKind;
-  const std::map<std::string, ScheduleKind> kinds = {
-      {"faults", ScheduleKind::kFaults},          {"recovery", ScheduleKind::kRecovery},
-      {"slow-node", ScheduleKind::kSlowNode},     {"uneven-load", ScheduleKind::kUnevenLoad},
-      {"upgrade", ScheduleKind::kUpgrade},        {"slow-network", ScheduleKind::kSlowNetwork},
-      {"lost-broker", ScheduleKind::kLostBroker}, {"slow-sink", ScheduleKind::kSlowSink},
-      {"fault-free", ScheduleKind::kFaultFree},   {"edits", ScheduleKind::kEdits}, {"scale", ScheduleKind::kScale}};
+  const std::map<std::string, ScheduleKind> kinds = {{"faults", ScheduleKind::kFaults},
+                                                     {"recovery", ScheduleKind::kRecovery},
+                                                     {"slow-node", ScheduleKind::kSlowNode},
+                                                     {"uneven-load", ScheduleKind::kUnevenLoad},
+                                                     {"upgrade", ScheduleKind::kUpgrade},
+                                                     {"slow-network", ScheduleKind::kSlowNetwork},
+                                                     {"lost-broker", ScheduleKind::kLostBroker},
+                                                     {"slow-sink", ScheduleKind::kSlowSink},
+                                                     {"fault-free", ScheduleKind::kFaultFree},
+                                                     {"edits", ScheduleKind::kEdits},
+                                                     {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;
   CLI::App app("Runs Lockstep clusters on a simulated clock, network, store and sink, and checks their promises.");
   app.add_option("directories", arguments.directories, "Cases, or directories of cases")->check(CLI::ExistingDirectory);

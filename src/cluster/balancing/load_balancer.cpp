@@ -66,14 +66,15 @@ int LoadBalancer::CountRecentMoves() const {
 size_t LoadBalancer::CountPeriodsToRepay(const std::function<double(const Period& period)>& get_gain) const {
   const Duration restart_time =
       context_.options.move_cost * GetTimeoutFactor(view_.members_size()) + restoring_sample_count_ * kSampleInterval;
-  std::chrono::duration<double> remaining_cost = restart_time * (1 << CountRecentMoves());
+  const Duration cost = restart_time * (1 << CountRecentMoves());
+  double min_gain = 1;
   for (size_t index = 0; index < periods_.size(); ++index) {
     const Period& period = periods_[index];
     if (std::ranges::max(period, {}, &Utilization::total).total < kMinPeakUtilization) return 0;
-    const double gain = get_gain(period);
-    if (gain < kMinGain) return 0;
-    remaining_cost -= gain * kSamplesPerPeriod * kSampleInterval;
-    if (remaining_cost.count() <= 0 || index + 1 == kMaxPeriodCount) return index + 1;
+    min_gain = std::min(min_gain, get_gain(period));
+    if (min_gain < kMinGain) return 0;
+    const auto saved_time = min_gain * static_cast<double>(index + 1) * kSamplesPerPeriod * kSampleInterval;
+    if (saved_time >= cost || index + 1 == kMaxPeriodCount) return index + 1;
   }
   return 0;
 }

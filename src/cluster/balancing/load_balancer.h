@@ -37,7 +37,7 @@ class LoadBalancer {
  private:
   using Period = std::vector<Utilization>;  // By node index.
 
-  // Returns how many of the latest periods, each with a considerable gain, repay a move; or 0 if they do not.
+  // Returns how many of the latest periods repay a move at the least of their gains, or 0 if they do not.
   size_t CountPeriodsToRepay(const std::function<double(const Period& period)>& get_gain) const;
   int CountRecentMoves() const;
   void CheckImbalance();

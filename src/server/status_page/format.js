@@ -12,6 +12,10 @@ export function formatInteger(count) {
   return count == null ? MISSING : count.toLocaleString("en");
 }
 
+export function formatPercentage(fraction) {
+  return fraction == null ? MISSING : `${Number((100 * fraction).toFixed(fraction < 0.1 ? 1 : 0))}%`;
+}
+
 export function formatQuantity(count, singular, plural = `${singular}s`) {
   return `${formatInteger(count)} ${count === 1 ? singular : plural}`;
 }

@@ -20,8 +20,10 @@ function getLabel(step) {
   if (step.kind === "sink") return step.description.replace(/^Write /, "");
   if (step.kind === "combiner") return step.description.startsWith("Combine") ? "Combine" : "Preselect";
   // "WindowAggregate TUMBLE(1 min) on event_time by [bidder_id] [COUNT(*)]" becomes "TUMBLE(1 min) bidder_id".
-  const [, name, window] = step.description.match(/^Window(\w+) .*?([A-Z]+\([^)]*\))/) ?? [];
+  const [, name, firstWindow] = step.description.match(/^Window(\w+) .*?([A-Z]+\([^)]*\))/) ?? [];
   if (!name) return step.description.split(" ")[0];
+  const gaps = new Set([...step.description.matchAll(/(?:^|; )WindowAggregate SESSION\(([^)]*)\)/g)].map(([, gap]) => gap));
+  const window = gaps.size > 1 ? `SESSION(${[...gaps].join(", ")})` : firstWindow;
   return name === "Aggregate" ? `${window} ${step.description.match(/ by \[(.*?)\] \[/)?.[1] ?? ""}`.trim() : `${name} ${window}`;
 }
 

@@ -152,11 +152,11 @@ function renderView({ node, cluster, job, history, plan }) {
   renderJobLinks(cluster.jobs, getJobCondition);
   updateChildren("cluster-summary",
     `${formatQuantity(cluster.nodes.length, "node")} · version ${node.version} · updated ${formatTimeOfDay(lastUpdateTime)} UTC`);
-  renderNodes(cluster.nodes, cluster.lost_nodes);
+  renderNodes(cluster);
   if (!job) return;
   renderSummary(job, history);
   renderCheckpoints(history.checkpoints);
-  renderQueries(job.queries ?? []);
+  renderQueries(job);
   renderGraph(plan.key, plan.steps);
   // The legends show the last sample, and a job without an attempt has no current values.
   const lastSample = history.samples.at(-1);

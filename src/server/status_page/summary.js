@@ -4,6 +4,7 @@ import { createElement, getElement, updateChildren } from "./elements.js";
 import { formatBytes, formatCount, formatDuration, formatInteger, formatQuantity, formatWatermark } from "./format.js";
 
 const STALL_WARNING_SECONDS = 10;
+const RESUME_TIME_MS = 5000;
 const NO_ATTEMPT = "not running";
 
 function createFigure(title, value, detail, tone = "") {
@@ -44,8 +45,8 @@ function createFigures(job, history) {
   const checkpointAge = checkpointTime && `${formatDuration(1000 * Math.round((history.time - checkpointTime) / 1000) || 1000)} ago`;
   const recoveries = formatQuantity(job.recovery_count, "recovery", "recoveries");
   return [
-    createFigure("Events per second", formatCount(attempt && Math.round(attempt.input_events_per_second)),
-      `${formatCount(job.input_events)} checkpointed`),
+    createFigure("Events per second", formatCount(attempt?.has_all_metrics ? Math.round(attempt.input_events_per_second) : null),
+      attempt?.restoring_nodes ? `restoring on ${formatQuantity(attempt.restoring_nodes, "node")}` : `${formatCount(job.input_events)} checkpointed`),
     createFigure("Unread input", formatBacklog(job), attempt ? `${formatBytes(attempt.input_bytes)} read by this attempt` : NO_ATTEMPT),
     createFigure("Output rows", formatCount(job.output_rows),
       attempt ? `checkpointed, ${formatBytes(attempt.unpublished_bytes)} unpublished` : "at the last checkpoint",
@@ -62,21 +63,28 @@ function describePartition({ partition, partition_name: name }) {
   return [createElement("b", {}, `partition ${partition}`), name === String(partition) ? "" : ` (${name})`];
 }
 
-function explainStall(holder, { attempt, warnings }) {
-  if (attempt.is_blocked) return "The input is paused until earlier output is saved and published.";
+// A watermark needs a moment to advance again after a pause.
+function wasRecentlyBlocked(attempt, history) {
+  const sample = history.samples.find(({ time, attempt_id: id }) => id === attempt.id && time >= history.time - RESUME_TIME_MS);
+  return attempt.is_blocked || 1000 * attempt.blocked_seconds - sample?.blocked_ms >= 1;
+}
+
+function explainStall(holder, { warnings }, isBlocked) {
+  if (isBlocked) return "The input is paused until earlier output is saved and published.";
   if (warnings.some(({ kind, table }) => kind === "source" && table === holder.table)) return "Its source is unavailable.";
   return holder.is_idle ? "Every partition is idle. Check the producers." : "Check its producer, or set an idle timeout.";
 }
 
-function createHolderBanner(holder, job) {
-  const isHeld = !holder.is_idle && !job.attempt.is_blocked;
+function createHolderBanner(holder, job, history) {
+  const isBlocked = isStalled(holder) ? wasRecentlyBlocked(job.attempt, history) : job.attempt.is_blocked;
+  const isHeld = !holder.is_idle && !isBlocked;
   const watermark = formatWatermark(holder.watermark);
   return createElement("p", { class: `banner ${isStalled(holder) ? "warning" : "good"}` },
     "The watermark of ", createElement("b", {}, holder.table),
     ...(watermark === "–" ? [" is not set yet"] : [" is ", createElement("b", {}, watermark)]),
     ...(isHeld ? [", held by ", ...describePartition(holder)] : [", unchanged"]),
     " for ", createElement("b", {}, formatDuration(1000 * holder.stalled_seconds)),
-    isStalled(holder) ? `. No window closes until it advances. ${explainStall(holder, job)}` : ".");
+    isStalled(holder) ? `. No window closes until it advances. ${explainStall(holder, job, isBlocked)}` : ".");
 }
 
 function createOutlierBanner(outliers) {
@@ -93,6 +101,6 @@ export function renderSummary(job, history) {
     createElement("p", { class: "banner warning" }, kind === "sink" ? "Sink " : "Source ", createElement("b", {}, table), `: ${message}`)));
   updateChildren("figures", ...createFigures(job, history));
   const { watermark_holders: holders = [], recent_outliers: outliers = [] } = job.attempt ?? {};
-  updateChildren("watermarks", ...holders.map((holder) => createHolderBanner(holder, job)),
+  updateChildren("watermarks", ...holders.map((holder) => createHolderBanner(holder, job, history)),
     ...(outliers.length ? [createOutlierBanner(outliers)] : []));
 }

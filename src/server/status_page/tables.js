@@ -1,9 +1,18 @@
 // The tables of checkpoints, nodes and queries.
 
 import { createBadge, createBar, createElement, createTable, getElement, updateChildren } from "./elements.js";
-import { formatBytes, formatDuration, formatInteger, formatTimeOfDay, formatWatermark } from "./format.js";
+import { formatBytes, formatDuration, formatInteger, formatPercentage, formatQuantity, formatTimeOfDay, formatWatermark } from "./format.js";
 
 const CHECKPOINT_ROW_COUNT = 10;
+
+const NODE_COLUMNS = [
+  { title: "Version", key: "version", format: String },
+  { title: "Load", key: "utilization", format: (fraction) => createBar(formatPercentage(fraction), fraction) },
+  { title: "State", key: "state_bytes", format: formatBytes },
+  { title: "Key groups", key: "key_group_share", format: formatPercentage },
+  { title: "Input", key: "partition_share", format: formatPercentage },
+  { title: "Activity", key: "activity", format: (activity) => activity ?? "–" },
+];
 
 const QUERY_COLUMNS = [
   { title: "Sink", key: "sink", format: String },
@@ -16,6 +25,7 @@ const QUERY_COLUMNS = [
   { title: "Complete through", key: "complete_watermark", format: formatWatermark },
 ];
 
+let currentJobId = null;
 let currentQueries = [];
 let sortOrder = { key: null, sign: 1 };
 
@@ -27,16 +37,25 @@ export function renderCheckpoints(checkpoints) {
     : createElement("p", { class: "muted" }, "This leader has seen none yet."));
 }
 
-export function renderNodes(nodes, lostNodes) {
-  const totalWeight = nodes.reduce((sum, node) => sum + node.weight, 0);
-  const lostRows = lostNodes.toReversed().map((node) => [
+function describeCluster(cluster) {
+  const { move, seconds_until_upgrade: upgradeSeconds } = cluster;
+  return [
+    move && `moving work (${move.reasons.join(", ")}): ${move.phase} in progress`,
+    cluster.recommended_nodes && `${formatQuantity(cluster.recommended_nodes, "node")} recommended`,
+    `cluster version ${cluster.cluster_version}${upgradeSeconds == null ? "" : `, rising in ${formatDuration(1000 * upgradeSeconds)}`}`,
+  ].filter(Boolean).join(" · ");
+}
+
+export function renderNodes(cluster) {
+  const lostRows = cluster.lost_nodes.toReversed().map((node) => [
     createElement("span", { title: `Node ${node.id}: ${node.reason}` }, node.address),
-    createBadge(`lost at ${formatTimeOfDay(node.time)}`, "error"), "–"]);
-  const memberRows = nodes.map((node) => [
+    createBadge(`lost at ${formatTimeOfDay(node.time)}`, "error"), ...NODE_COLUMNS.map(() => "–")]);
+  const memberRows = cluster.nodes.map((node) => [
     createElement("span", { title: `Node ${node.id}, API ${node.api_url}` }, node.address),
     node.is_leader ? createBadge("leader", "accent") : createBadge("follower", "muted"),
-    `${Math.round((100 * node.weight) / totalWeight)}%`]);
-  updateChildren("nodes", createTable(["Address", "Role", "Share"], [...lostRows, ...memberRows]));
+    ...NODE_COLUMNS.map(({ key, format }) => format(node[key]))]);
+  updateChildren("node-summary", describeCluster(cluster));
+  updateChildren("nodes", createTable(["Address", "Role", ...NODE_COLUMNS.map(({ title }) => title)], [...lostRows, ...memberRows]));
 }
 
 function createSortHeader({ title, key }) {
@@ -69,7 +88,17 @@ export function initializeQueries() {
   });
 }
 
-export function renderQueries(queries) {
-  currentQueries = queries;
+function numberSharedSinks(queries) {
+  const queriesBySink = Map.groupBy(queries, ({ sink }) => sink);
+  return queries.map((query) => {
+    const siblings = queriesBySink.get(query.sink);
+    return siblings.length === 1 ? query : { ...query, sink: `${query.sink} (query ${siblings.indexOf(query) + 1})` };
+  });
+}
+
+export function renderQueries(job) {
+  if (job.id !== currentJobId) getElement("query-filter").value = "";
+  currentJobId = job.id;
+  currentQueries = numberSharedSinks(job.queries ?? []);
   drawQueries();
 }
