@@ -7,6 +7,7 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/pending_output.h"
 #include "checkpoint/store_layout.h"
 #include "common/error.h"
 
@@ -15,8 +16,19 @@ namespace {
 
 // A publisher holds one segment in memory at a time.
 constexpr size_t kMaxSegmentBytes = size_t{4} << 20;
-// Other nodes fetch the object with the runs and the index whole, so it should hold little state.
+// Other nodes fetch the object with the runs, the small outputs and the index whole, so it should hold little state.
 constexpr size_t kMaxBytesBeforeRuns = size_t{256} << 10;
+
+std::map<int, std::vector<std::string>> ExtractSmallSinkOutputs(std::map<int, std::vector<std::string>>& outputs) {
+  std::map<int, std::vector<std::string>> small_outputs;
+  for (auto next = outputs.lower_bound(0); next != outputs.end();) {
+    const auto output = next++;
+    size_t size = 0;
+    for (const std::string& piece : output->second) size += piece.size();
+    if (size <= kMaxGatheredBytes) small_outputs.insert(outputs.extract(output));
+  }
+  return small_outputs;
+}
 
 }  // namespace
 
@@ -41,6 +53,7 @@ SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output
   const uint64_t checkpoint_id = snapshot.checkpoint_id;
   if (!snapshot.overrides.empty())
     output.pieces[kOverrideDestination].push_back(EncodeOverrides(snapshot.overrides, checkpoint_id));
+  std::map<int, std::vector<std::string>> small_pieces = ExtractSmallSinkOutputs(output.pieces);
   AppendPieces(checkpoint_id, std::move(output.pieces));
 
   SavedPart part;
@@ -51,7 +64,8 @@ SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output
     return std::pair(std::move(extent), std::string_view(open_pieces_.back()));
   };
   state_appender_.AppendShards(snapshot.shards, write_extent, part.index);
-  if (!output.runs.empty() && open_size_ > kMaxBytesBeforeRuns) FlushObject();
+  if (!(output.runs.empty() && small_pieces.empty()) && open_size_ > kMaxBytesBeforeRuns) FlushObject();
+  AppendPieces(checkpoint_id, std::move(small_pieces));
   AppendRuns(checkpoint_id, std::move(output.runs));
   for (auto& [destination, staged] : outputs_[checkpoint_id]) *part.index.add_outputs() = std::move(staged);
   outputs_.erase(checkpoint_id);

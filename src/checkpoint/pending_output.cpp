@@ -88,6 +88,12 @@ bool HasOutput(const proto::PendingCheckpoint& checkpoint) {
          std::ranges::any_of(checkpoint.sink_layouts(), &proto::SinkLayout::writer_count);
 }
 
+uint32_t GetPublishingShard(const proto::PendingCheckpoint& checkpoint, int destination_id, uint32_t part_index) {
+  if (std::ranges::count(checkpoint.gathered_sink_indexes(), destination_id) == 0) return part_index;
+  LOCKSTEP_CHECK(checkpoint.gathered_part_count() != 0, "checkpoint {} has no group size", checkpoint.checkpoint_id());
+  return part_index - part_index % checkpoint.gathered_part_count();
+}
+
 PendingCheckpoints SelectOutputSources(const PendingCheckpoints& pending, uint64_t checkpoint_id) {
   const auto last = std::ranges::find(pending, checkpoint_id, &proto::PendingCheckpoint::checkpoint_id);
   LOCKSTEP_CHECK(last != pending.end(), "checkpoint {} is not pending", checkpoint_id);
@@ -126,7 +132,9 @@ std::vector<PendingUnit> ListPendingUnits(const ExtentReader& read_extent, const
     const bool is_partitioned = sink != connectors.sinks.end() && sink->second->GetProperties().partitioner != nullptr;
     std::map<int, StagedOutputs> shards;
     for (const auto& [part_id, output] : outputs) {
-      const auto shard_index = static_cast<int>(is_partitioned ? part_id.second % kMaxWriterCount : part_id.second);
+      const auto shard_index =
+          static_cast<int>(is_partitioned ? part_id.second % kMaxWriterCount
+                                          : GetPublishingShard(checkpoint, destination_id, part_id.second));
       if (part_id.first == checkpoint_id && is_selected(destination_id, shard_index))
         shards[shard_index].emplace_back(part_id, output);
     }

@@ -27,6 +27,12 @@ bool HasOutput(const proto::PendingCheckpoint& checkpoint);
 // under backpressure, so their empty transactions could keep a slow sink's queue from ever draining.
 bool MayPublishRows(const proto::SinkLayout& layout);
 
+// A node's unsorted output for one sink and checkpoint of up to this size is not worth a file of its own.
+inline constexpr uint64_t kMaxGatheredBytes = uint64_t{64} << 10;
+
+// Returns the shard that publishes the unsorted output of the part with `part_index`.
+uint32_t GetPublishingShard(const proto::PendingCheckpoint& checkpoint, int destination_id, uint32_t part_index);
+
 // Returns the entry of `pending` with `checkpoint_id`, preceded by those whose held rows it publishes.
 PendingCheckpoints SelectOutputSources(const PendingCheckpoints& pending, uint64_t checkpoint_id);
 

@@ -46,6 +46,12 @@ inline void ReleasePlan(Environment& environment, std::shared_ptr<const Physical
   environment.PostBlocking([plan = std::move(plan)] {});
 }
 
+// See cluster/publishing/output_gathering.h.
+struct GatheringOptions {
+  uint32_t min_node_count = 6;  // Fewer nodes save too few files for the additional reads.
+  uint32_t group_size = 32;
+};
+
 struct NodeOptions {
   std::string api_url;
   double weight = 1;  // The node's share of partitions and key groups, relative to the other nodes.
@@ -62,6 +68,7 @@ struct NodeOptions {
   size_t max_part_object_bytes = size_t{8} << 20;
   size_t bytes_per_writer = size_t{16} << 20;      // Of one checkpoint's output for a sink with partitions.
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
+  GatheringOptions gathering;
   StateCacheOptions state_cache;
   size_t min_preloaded_bytes = size_t{64} << 20;  // A job with less stored state restores it quickly anyway.
   Release release = GetProgramRelease();

@@ -60,6 +60,7 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;
   if (scheduler_.DrawChance(0.3)) options.max_part_object_bytes = scheduler_.DrawInteger(256, 8192);
   if (scheduler_.DrawChance(0.3)) options.max_unpublished_bytes = 0;
+  if (scheduler_.DrawChance(0.7)) options.gathering = {2, scheduler_.DrawChoice<uint32_t>({2, 3, 32})};
   options.bytes_per_writer = scheduler_.DrawChoice<size_t>({1, 512, 4096, options.bytes_per_writer});
   if (scheduler_.DrawChance(0.8)) {
     options.state_cache = {std::make_shared<StateCacheFile>(CreateSimulatedSpillDevice(scheduler_, spill_faults_),

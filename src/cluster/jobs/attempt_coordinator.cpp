@@ -13,6 +13,7 @@
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
+#include "cluster/publishing/output_gathering.h"
 #include "cluster/publishing/sink_layouts.h"
 
 namespace lockstep {
@@ -39,7 +40,10 @@ proto::CheckpointCommit DescribeCommit(const proto::Manifest& manifest, uint64_t
   commit.set_released_checkpoint_id(std::min(released_checkpoint_id, manifest.pending(0).checkpoint_id() - 1));
   *commit.mutable_output_sources() = SelectOutputSources(manifest.pending(), manifest.checkpoint_id());
   proto::PendingCheckpoint& checkpoint = *commit.mutable_output_sources()->rbegin();
-  if (std::ranges::none_of(checkpoint.sink_layouts(), &proto::SinkLayout::writer_count)) checkpoint.clear_parts();
+  if (std::ranges::none_of(checkpoint.sink_layouts(), &proto::SinkLayout::writer_count) &&
+      checkpoint.gathered_sink_indexes().empty()) {
+    checkpoint.clear_parts();
+  }
   return commit;
 }
 
@@ -167,11 +171,12 @@ void AttemptCoordinator::ConfirmPartitions() {
   const uint64_t released_id = tracker_.GetReleasedCheckpointId();
   scope_.RunBlocking(
       [job = job_, parts = std::move(parts), released_id, record = GetRecord(), placement = placement_,
-       bytes_per_writer = context_.options.bytes_per_writer,
+       bytes_per_writer = context_.options.bytes_per_writer, gathering = context_.options.gathering,
        wall_time_ms = context_.environment.GetWallTimeMs()]() -> std::shared_ptr<const proto::Manifest> {
         auto manifest = std::make_shared<proto::Manifest>(BuildManifest(*job.manifest, parts, released_id, record));
         *manifest->mutable_placement() = placement;
         AddSinkLayouts(*job.plan, *job.manifest, parts, bytes_per_writer, *manifest);
+        ChooseGatheredSinks(*job.plan, parts, gathering, *manifest->mutable_pending()->rbegin());
         SetAvailableTimes(job.outage_monitors, wall_time_ms, *manifest);
         return HasPassedNewPartitions(*job.plan, *job.manifest, *manifest) ? nullptr : manifest;
       },

@@ -13,6 +13,7 @@
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/dataflow_hash.h"
 #include "cluster/jobs/input_validation.h"
+#include "cluster/publishing/output_gathering.h"
 #include "cluster/publishing/sink_layouts.h"
 #include "formats/compression.h"
 #include "job_change/due_results.h"
@@ -332,6 +333,7 @@ void AttemptRunner::HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part
   proto::Report report;
   *report.mutable_part_saved() = DescribePart(snapshot, part);
   DescribeSortedOutputs(*compiled_plan_.plan, part.index, *report.mutable_part_saved());
+  DescribeUnsortedOutputs(part.index, *report.mutable_part_saved());
   collector_->AddBorrowedKeys(part.state_keys, *report.mutable_part_saved());
   const EngineMetrics metrics = engine_->GetMetrics();
   proto::JobStatistics& statistics = *report.mutable_part_saved()->mutable_statistics();

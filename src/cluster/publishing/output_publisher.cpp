@@ -86,12 +86,19 @@ bool OutputPublisher::HasOwnWriter(const proto::PendingCheckpoint& checkpoint) c
   return false;
 }
 
+bool OutputPublisher::GathersPart(const proto::PendingCheckpoint& checkpoint, uint32_t part_index) const {
+  return std::ranges::any_of(checkpoint.gathered_sink_indexes(), [&](int table_index) {
+    return OwnsShard(GetPublishingShard(checkpoint, table_index, part_index), node_index_, node_count_);
+  });
+}
+
 void OutputPublisher::AddCheckpoint(PendingCheckpoints sources, PartIndexes indexes) {
   const bool needs_all_parts = HasOwnWriter(*sources.rbegin());
   bool has_unread_parts = false;
   for (proto::PendingCheckpoint& source : sources) {
     EraseIf(*source.mutable_parts(), [&](const proto::PartReference& part) {
-      return !needs_all_parts || indexes.contains({source.checkpoint_id(), part.shard_index()});
+      const bool is_gathered = &source == &*sources.rbegin() && GathersPart(source, part.shard_index());
+      return !(needs_all_parts || is_gathered) || indexes.contains({source.checkpoint_id(), part.shard_index()});
     });
     has_unread_parts |= !source.parts().empty();
   }

@@ -83,6 +83,7 @@ class OutputPublisher {
 
   bool IsOwnShard(int destination_id, int shard_index) const;
   bool HasOwnWriter(const proto::PendingCheckpoint& checkpoint) const;
+  bool GathersPart(const proto::PendingCheckpoint& checkpoint, uint32_t part_index) const;
   void ReadIndexes();
   void AddUnits(const PendingCheckpoints& sources, const PartIndexes& indexes);
   std::shared_ptr<SinkPublisher> GetPublisher(int destination_id, int shard_index);
