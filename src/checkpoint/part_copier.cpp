@@ -1,6 +1,9 @@
 #include "checkpoint/part_copier.h"
 
 #include <algorithm>
+#include <deque>
+#include <future>
+#include <ranges>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
@@ -8,75 +11,122 @@
 #include "checkpoint/stored_state.h"
 
 namespace lockstep {
+namespace {
+
+constexpr size_t kMaxPackedBytes = size_t{2} << 20;  // A larger extent has an object of its own.
+constexpr size_t kMaxUploadCount = 4;
+
+void ForEachExtent(proto::PartIndex& index, const std::function<void(proto::Extent& extent)>& visit) {
+  ForEachStateExtent(index, visit);
+  for (proto::StagedOutput& output : *index.mutable_outputs()) std::ranges::for_each(*output.mutable_segments(), visit);
+}
+
+}  // namespace
 
 void PartCopier::CopyParts(proto::Manifest& manifest) {
-  referenced_keys_.clear();
-  planned_copies_.clear();
-  for (proto::PartReference& part : *manifest.mutable_parts()) PlanPart(part, /*is_state=*/true);
+  std::vector<Part> parts;
+  for (proto::PartReference& part : *manifest.mutable_parts()) parts.push_back(ReadPart(part, /*is_state=*/true));
   for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) {
-    for (proto::PartReference& part : *pending.mutable_parts()) PlanPart(part, /*is_state=*/false);
+    for (proto::PartReference& part : *pending.mutable_parts()) parts.push_back(ReadPart(part, /*is_state=*/false));
   }
-  std::erase_if(buffered_copies_, [&](const auto& entry) { return !referenced_keys_.contains(entry.first); });
-  buffered_byte_count_ = 0;
-  for (const auto& [key, bytes] : buffered_copies_) buffered_byte_count_ += bytes.size();
-
-  std::vector<std::string> source_keys;
-  source_keys.reserve(planned_copies_.size());
-  for (const auto& [key, copies] : planned_copies_) source_keys.push_back(key);
+  const std::map<std::string, PlannedCopies> copies = PlanCopies(parts);
+  std::vector<std::string> source_keys(std::views::keys(copies).begin(), std::views::keys(copies).end());
   std::ranges::stable_sort(source_keys, std::greater(), ParsePartCheckpointId);
   std::string missing_key;
   for (const std::string& key : source_keys) {
-    if (!ReadObject(planned_copies_.at(key))) missing_key = key;
-    if (buffered_byte_count_ > buffer_bytes_) WriteBufferedCopies();
+    if (!ReadObject(copies.at(key))) missing_key = key;
+    if (buffered_byte_count_ > std::max(buffer_bytes_, kMaxUploadCount * kMaxPackedBytes)) WriteBufferedContents();
   }
   if (!missing_key.empty()) ThrowMissingObject(missing_key);
-  WriteBufferedCopies();
+  WriteBufferedContents();
+
+  referenced_keys_.clear();
+  for (auto& [reference, index] : parts) {
+    ForEachExtent(index, std::bind_front(&PartCopier::RelocateExtent, this, reference->shard_index()));
+    std::string bytes = index.SerializeAsString();
+    const ContentId id{reference->shard_index(), bytes.size(), ComputeChecksum(bytes)};
+    reference->mutable_index()->set_size(id.size);
+    reference->mutable_index()->set_checksum(id.checksum);
+    buffered_contents_.emplace_back(id, std::move(bytes));
+  }
+  WriteBufferedContents();
+  for (const Part& part : parts) RelocateExtent(part.reference->shard_index(), *part.reference->mutable_index());
 }
 
 // A manifest refers to a part once for its state, and again while its output is pending.
-void PartCopier::PlanPart(proto::PartReference& part, bool is_state) {
-  proto::PartIndex index = ReadPartIndex(source_, part);
+PartCopier::Part PartCopier::ReadPart(proto::PartReference& reference, bool is_state) {
+  proto::PartIndex index = ReadPartIndex(source_, reference);
   is_state ? index.clear_outputs() : index.clear_shards();
   index.clear_object_shares();
-  const auto plan_copy = [&](proto::Extent& extent) {
-    const proto::Extent source = extent;
-    if (RenameExtent(part.shard_index(), extent)) planned_copies_[source.key()].push_back({source, extent.key()});
-  };
-  ForEachStateExtent(index, plan_copy);
-  for (proto::StagedOutput& output : *index.mutable_outputs())
-    std::ranges::for_each(*output.mutable_segments(), plan_copy);
-  std::string bytes = index.SerializeAsString();
-  part.mutable_index()->set_size(bytes.size());
-  part.mutable_index()->set_checksum(ComputeChecksum(bytes));
-  if (RenameExtent(part.shard_index(), *part.mutable_index())) buffered_copies_[part.index().key()] = std::move(bytes);
+  return {&reference, std::move(index)};
 }
 
-bool PartCopier::RenameExtent(uint32_t shard_index, proto::Extent& extent) {
-  const std::string key = GetPartKey(job_id_, static_cast<int>(shard_index), 0, extent.size(), extent.checksum());
-  extent.set_key(key);
-  extent.set_offset(0);
-  return referenced_keys_.insert(key).second && !written_keys_.contains(key) && !buffered_copies_.contains(key);
+// Also drops the buffered contents that `parts` do not need.
+std::map<std::string, PartCopier::PlannedCopies> PartCopier::PlanCopies(std::vector<Part>& parts) {
+  PlannedCopies missing;
+  for (Part& part : parts) {
+    ForEachExtent(part.index, [&](const proto::Extent& extent) {
+      const ContentId id{part.reference->shard_index(), extent.size(), extent.checksum()};
+      if (!locations_.contains(id)) missing.emplace(id, extent);
+    });
+  }
+  std::erase_if(buffered_contents_, [&](const Content& content) { return missing.erase(content.first) == 0; });
+  buffered_byte_count_ = 0;
+  for (const auto& [id, bytes] : buffered_contents_) buffered_byte_count_ += id.size;
+  std::map<std::string, PlannedCopies> copies;
+  for (const auto& [id, extent] : missing) copies[extent.key()].emplace(id, extent);
+  return copies;
 }
 
-bool PartCopier::ReadObject(const std::vector<Copy>& copies) {
-  std::vector<proto::Extent> extents(copies.size());
-  std::ranges::transform(copies, extents.begin(), &Copy::source);
+bool PartCopier::ReadObject(const PlannedCopies& copies) {
+  const std::vector<ContentId> ids(std::views::keys(copies).begin(), std::views::keys(copies).end());
+  const std::vector<proto::Extent> extents(std::views::values(copies).begin(), std::views::values(copies).end());
   return ReadExtents(source_, extents, [&](size_t index, std::string_view bytes) {
-    buffered_copies_[copies[index].destination_key] = bytes;
+    buffered_contents_.emplace_back(ids[index], bytes);
     buffered_byte_count_ += bytes.size();
   });
 }
 
-void PartCopier::WriteBufferedCopies() {
-  for (const auto& [key, bytes] : std::exchange(buffered_copies_, {})) {
-    CreateObject(destination_, key, bytes);
-    written_keys_.insert(key);
-  }
+void PartCopier::WriteBufferedContents() {
+  std::vector<Content> contents = std::exchange(buffered_contents_, {});
   buffered_byte_count_ = 0;
+  std::ranges::stable_sort(contents, {}, [](const Content& content) { return content.first.shard_index; });
+  decltype(locations_) new_locations;
+  std::deque<std::future<void>> uploads;
+  for (auto end = contents.begin(); end != contents.end();) {
+    const auto begin = end++;
+    const uint32_t shard_index = begin->first.shard_index;
+    std::string bytes = std::move(begin->second);
+    for (; end != contents.end() && end->first.shard_index == shard_index &&
+           bytes.size() + end->first.size <= kMaxPackedBytes;
+         ++end)
+      bytes += std::exchange(end->second, {});
+    const std::string key = GetPartKey(job_id_, static_cast<int>(shard_index), 0, bytes.size(), ComputeChecksum(bytes));
+    uint64_t offset = 0;
+    for (auto content = begin; content != end; ++content)
+      new_locations[content->first] = {key, std::exchange(offset, offset + content->first.size)};
+    if (uploads.size() == kMaxUploadCount) {
+      uploads.front().get();
+      uploads.pop_front();
+    }
+    uploads.push_back(std::async(std::launch::async,
+                                 [this, key, bytes = std::move(bytes)] { CreateObject(destination_, key, bytes); }));
+  }
+  for (std::future<void>& upload : uploads) upload.get();
+  locations_.merge(new_locations);
+}
+
+void PartCopier::RelocateExtent(uint32_t shard_index, proto::Extent& extent) {
+  const auto& [key, offset] = locations_.at({shard_index, extent.size(), extent.checksum()});
+  extent.set_key(key);
+  extent.set_offset(offset);
+  referenced_keys_.insert(key);
 }
 
 void PartCopier::DeleteUnreferencedCopies() {
-  for (const std::string& key : written_keys_) {
+  std::set<std::string> keys;
+  for (const auto& [id, location] : locations_) keys.insert(location.first);
+  for (const std::string& key : keys) {
     if (!referenced_keys_.contains(key)) destination_.Delete(key);
   }
 }

@@ -159,6 +159,19 @@ TEST_F(SharedStateTest, ObjectIsUploadedOnceAndStaysReadableThroughACompaction) 
   EXPECT_EQ(restored[0].object->ReadRange(4999, 4), "aend");
 }
 
+TEST_F(SharedStateTest, CopyPacksSmallBlocks) {
+  constexpr int kBlockCount = 500;
+  std::vector<SnapshotBlock> blocks;
+  for (int id = 1; id <= kBlockCount; ++id) blocks.push_back(MakeBlock(id, std::to_string(id % 300)));
+  SaveCheckpoint(blocks);
+  const std::shared_ptr<ObjectStore> destination = OpenObjectStore(directory_ / "copy");
+  PartCopier(*store_, *destination, kJobId, /*buffer_bytes=*/0).CopyParts(manifest_);
+  EXPECT_EQ(destination->List(GetPartPrefix(kJobId), "").size(), 2) << "the blocks and the index";
+  cache_ = std::make_shared<StateCache>(destination, destination, environment_, StateCacheOptions{});
+  const std::vector<RestoredBlock> restored = StartAttempt({});
+  for (int index = 0; index < kBlockCount; ++index) EXPECT_EQ(restored.at(index).load(), blocks[index].serialize());
+}
+
 TEST_F(SharedStateTest, CopyKeepsTheRemainingBlocksOfAReplacedCheckpoint) {
   const SnapshotBlock lasting_block = MakeBlock(2, std::string(kObjectBytes, 'b'));
   const SavedPart first_part = SaveCheckpoint({MakeBlock(1, std::string(kObjectBytes, 'a')), lasting_block});
