@@ -86,9 +86,7 @@ For a join, the new owner would also have to build its tables ahead, and `Operat
 
 **Shared dead bytes.** A node accounts only for its own share of an inherited object, so it does not see the bytes that other owners have dropped.
 
-**Packed savepoints.** A savepoint has one object for each block, written one at a time, which is slow for thousands of small blocks.
-
-**Placement by load.** `PlaceKeyGroups` levels the sizes of ranges against the weights. Measured speeds can replace the weights, and `PlannedChange` then moves the difference without a change of members.
+Packed savepoints and placement by load came later: see `store-requests.md` and `load-balancing.md`.
 
 ## Savepoints of a running job
 

@@ -38,7 +38,7 @@ add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 
 add_test(NAME simulation_uneven_load COMMAND simulate --kind uneven-load --count 6 --workers 2
                                              ${CMAKE_CURRENT_SOURCE_DIR}/many_partitions)
 add_test(NAME simulation_upgrade COMMAND simulate --kind upgrade --count 30 --workers 2)
-add_test(NAME simulation_slow_sink COMMAND simulate --kind slow-sink --count 10 --workers 2
+add_test(NAME simulation_slow_sink COMMAND simulate --kind slow-sink --count 60 --workers 2
                                            ${PROJECT_SOURCE_DIR}/tests/cases/session_random_floating_point)
 add_test(NAME simulation_slow_network COMMAND simulate --kind slow-network --count 40 --workers 2)
 add_test(NAME simulation_lost_broker COMMAND simulate --kind lost-broker --count 20 --workers 2)
