@@ -20,6 +20,8 @@ constexpr int kMaxRecoveryTicks = CountTicks(10'000);
 constexpr Duration kMaxLeavePreloadTime = std::chrono::seconds(7);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
+// After a change of leader, a healthy node of the earlier release may need this long to join again.
+constexpr Duration kMinUpgradeDelay = std::chrono::seconds(5);
 // Beyond this many joining nodes, further ones join through them.
 constexpr size_t kMaxDirectJoinCount = 8;
 constexpr int kMaxJoinContactCount = 32;
@@ -173,7 +175,8 @@ void Leader::PlanFactors(const proto::View& next_view) {
 
 std::optional<Duration> Leader::GetTimeUntilUpgrade() const {
   if (!view_ || membership_.GetMaxCommonVersion() <= log_.entry().cluster_version()) return std::nullopt;
-  return std::max(context_.options.upgrade_delay - upgrade_tick_count_ * kTickInterval, Duration::zero());
+  const Duration delay = std::max(context_.options.upgrade_delay, kMinUpgradeDelay);
+  return std::max(delay - upgrade_tick_count_ * kTickInterval, Duration::zero());
 }
 
 void Leader::RecordLostNode(const proto::Member& member, std::string_view reason) {
