@@ -6,6 +6,8 @@
 #include "native/aggregate/aggregate_call.h"
 #include "native/join/join_predicate.h"
 #include "physical/aggregate_planner.h"
+#include "plan/state_ttl.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -108,6 +110,7 @@ std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index) {
 
 std::string DescribeNodeOrderSensitivity(const LogicalNode& node) {
   if (HasOperation<WindowAggregateNode>(node)) return DescribeOrderSensitivity(node);
+  if (IsUpdatingNode(node) && GetStateTtl(node) != 0) return "a key expires between the rows that arrive a TTL apart";
   if (const auto* aggregate = std::get_if<GroupAggregateNode>(&node.operation))
     return DescribeCallsOrderSensitivity(aggregate->aggregates, node.inputs.front()->schema);
   if (HasOperation<TopNNode>(node)) return "ROW_NUMBER chooses among rows that tie by their order of arrival";

@@ -185,8 +185,8 @@ ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuild
   if (node.mode == ExecutionMode::kNative && IsUpdatingNode(*node.logical)) {
     step.spills_itself = true;
     return [logical = node.logical](const OperatorContext& context) {
-      return HasOperation<TopNNode>(*logical) ? CreateTopNOperator(*logical, context.pages)
-                                              : CreateGroupAggregateOperator(*logical, context.pages);
+      return HasOperation<TopNNode>(*logical) ? CreateTopNOperator(*logical, context.pages, context.timeline)
+                                              : CreateGroupAggregateOperator(*logical, context.pages, context.timeline);
     };
   }
   if (node.mode == ExecutionMode::kNative && HasOperation<DeduplicateNode>(*node.logical)) {

@@ -103,14 +103,14 @@ class OperationHasher {
   }
 
   void operator()(const GroupAggregateNode& node) {
-    const auto& [key_columns, aggregates] = node;
-    builder_.Add("group aggregate", key_columns);
+    const auto& [key_columns, aggregates, state_ttl_ms] = node;
+    builder_.Add("group aggregate", key_columns, state_ttl_ms.value_or(0));
     AddAggregates(aggregates);
   }
 
   void operator()(const TopNNode& node) {
-    const auto& [key_columns, sort_columns, first_rank, last_rank, keeps_last] = node;
-    builder_.Add("top-n", key_columns, first_rank, last_rank, keeps_last);
+    const auto& [key_columns, sort_columns, first_rank, last_rank, keeps_last, state_ttl_ms] = node;
+    builder_.Add("top-n", key_columns, first_rank, last_rank, keeps_last, state_ttl_ms.value_or(0));
     AddSortColumns(sort_columns);
   }
 

@@ -198,6 +198,9 @@ struct TemporalJoinNode {
 struct GroupAggregateNode {
   std::vector<int> key_columns;
   std::vector<AggregateCall> aggregates;
+  // A group is forgotten so long after its last row, and a DISTINCT value after its first. Empty or 0 for never. With
+  // it, the DISTINCT calls over one argument have one filter.
+  std::optional<int64_t> state_ttl_ms;
 };
 
 // Section 17: Top-N without a window. It updates. Outputs the input columns and the BIGINT rank.
@@ -208,6 +211,7 @@ struct TopNNode {
   int64_t last_rank = 1;
   // Keep-last deduplication: the only sort column is an event time, with NULL as 0, and the later row wins a tie.
   bool keeps_last = false;
+  std::optional<int64_t> state_ttl_ms;  // Only with `keeps_last`: a row is forgotten so long after its arrival.
 };
 
 struct LogicalNode;

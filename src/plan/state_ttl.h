@@ -6,8 +6,12 @@ namespace lockstep {
 
 // Returns 0 if the node's state does not expire.
 inline int64_t GetStateTtl(const LogicalNode& node) {
-  const auto* deduplicate = std::get_if<DeduplicateNode>(&node.operation);
-  return deduplicate != nullptr ? deduplicate->state_ttl_ms.value_or(0) : 0;
+  return std::visit(
+      [](const auto& operation) -> int64_t {
+        if constexpr (requires { operation.state_ttl_ms; }) return operation.state_ttl_ms.value_or(0);
+        return 0;
+      },
+      node.operation);
 }
 
 inline bool ContainsStateTtl(const LogicalNode& root) {

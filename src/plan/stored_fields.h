@@ -158,13 +158,13 @@ void VisitStoredFields(TemporalJoinNode& node, const auto& visit) {
 }
 
 void VisitStoredFields(GroupAggregateNode& node, const auto& visit) {
-  auto& [key_columns, aggregates] = node;
-  visit(key_columns, aggregates);
+  auto& [key_columns, aggregates, state_ttl_ms] = node;
+  visit(key_columns, aggregates, state_ttl_ms);
 }
 
 void VisitStoredFields(TopNNode& node, const auto& visit) {
-  auto& [key_columns, sort_columns, first_rank, last_rank, keeps_last] = node;
-  visit(key_columns, sort_columns, first_rank, last_rank, keeps_last);
+  auto& [key_columns, sort_columns, first_rank, last_rank, keeps_last, state_ttl_ms] = node;
+  visit(key_columns, sort_columns, first_rank, last_rank, keeps_last, state_ttl_ms);
 }
 
 void VisitStoredFields(LogicalNode& node, const auto& visit) {

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "plan/state_ttl.h"
 #include "reference/aggregator.h"
 #include "reference/operator_factories.h"
 #include "reference/per_window_operator.h"
@@ -8,42 +9,114 @@
 namespace lockstep {
 namespace {
 
-// Section 17. It has one `State` for each key, and emits each change at once.
+// Section 17. It has one `State` for each key, and emits each change at once. With a TTL, each part of that state has
+// the clock of its last write as a stamp. Expired parts stay until they are read.
 template <typename State, Value (*kEncode)(const State&), State (*kDecode)(const Value&)>
 class PerKeyOperator : public StatefulOperator {
  public:
-  using StatefulOperator::StatefulOperator;
+  explicit PerKeyOperator(const LogicalNodePtr& node) : StatefulOperator(node), ttl_ms_(GetStateTtl(*node)) {}
+
+  void ProcessTick(int64_t time_ms) final {
+    has_ticks_ = true;
+    RaiseClock(time_ms);
+  }
 
   int64_t GetNextFireTime() const final { return kMaxWatermark; }
 
+  // A stamp is the value of its part's id. The two clocks are a key whose value is `has_ticks_`.
   void ExportState(const StateConsumer& consume) const final {
+    if (HasTtl()) consume(Row{{first_clock_}, {clock_}}, {has_ticks_});
+    for (const auto& [part_id, stamp] : stamps_) consume(part_id, {stamp});
     for (const auto& [key, state] : states_) consume(key, kEncode(state));
   }
 
-  void ImportState(const Row& key, const Value& value) final { states_[key] = kDecode(value); }
+  void ImportState(const Row& key, const Value& value) final {
+    if (const auto* has_ticks = std::get_if<bool>(&value.data)) {
+      has_ticks_ = *has_ticks;
+      first_clock_ = key.at(0).Get<int64_t>();
+      clock_ = key.at(1).Get<int64_t>();
+    } else if (const auto* stamp = std::get_if<int64_t>(&value.data)) {
+      stamps_[key] = *stamp;
+    } else {
+      states_[key] = kDecode(value);
+    }
+  }
 
  protected:
-  State& FindOrCreateState(const Row& key) { return states_[key]; }
+  State& FindOrCreateState(const Row& key) {
+    if (!IsUnexpired(key)) states_.erase(key);
+    return states_[key];
+  }
+
+  bool HasTtl() const { return ttl_ms_ != 0; }
+
+  // The id of a part is its key, or starts with that.
+  bool IsUnexpired(const Row& part_id) const {
+    if (!HasTtl()) return true;
+    const auto stamp = stamps_.find(part_id);
+    return stamp != stamps_.end() && clock_ < Int128{std::max(stamp->second, first_clock_)} + ttl_ms_;
+  }
+
+  void RenewStamp(const Row& part_id) {
+    if (HasTtl()) stamps_[part_id] = clock_;
+  }
 
  private:
-  void FireTimers(RowCollector& /*collector*/) final {}
+  void FireTimers(RowCollector& /*collector*/) final {
+    if (!has_ticks_) RaiseClock(watermark());
+  }
 
+  void RaiseClock(int64_t clock) {
+    if (first_clock_ == kMinWatermark) first_clock_ = clock;
+    clock_ = std::max(clock_, clock);
+  }
+
+  const int64_t ttl_ms_;
   std::map<Row, State, KeyLess> states_;
+  std::map<Row, int64_t, KeyLess> stamps_;
+  int64_t first_clock_ = kMinWatermark;
+  int64_t clock_ = kMinWatermark;
+  bool has_ticks_ = false;
 };
 
 class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulators, DecodeAccumulators> {
  public:
-  explicit GroupAggregate(const LogicalNodePtr& node) : PerKeyOperator(node), aggregator_(*node) {}
+  explicit GroupAggregate(const LogicalNodePtr& node)
+      : PerKeyOperator(node), aggregate_(std::get<GroupAggregateNode>(node->operation)), aggregator_(*node) {}
 
  private:
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
-    Row result = SelectColumns(row, std::get<GroupAggregateNode>(node().operation).key_columns);
+    Row result = SelectColumns(row, aggregate_.key_columns);
     Accumulators& accumulators = FindOrCreateState(result);
-    aggregator_.Fold(row, accumulators);
+    RenewStamp(result);
+    HasTtl() ? FoldWithTtl(result, row, accumulators) : aggregator_.Fold(row, accumulators);
     aggregator_.AppendResults(accumulators, result);
     collector.Emit(std::move(result), nullptr);
   }
 
+  // The stamps take the place of the accumulators' DISTINCT values.
+  void FoldWithTtl(const Row& key, const Row& row, Accumulators& accumulators) {
+    aggregator_.Merge({}, accumulators);
+    std::map<size_t, Row> new_value_ids;  // By call.
+    for (size_t index = 0; index < accumulators.size(); ++index) {
+      const AggregateCall& call = aggregate_.aggregates[index];
+      if (!call.is_distinct) continue;
+      Row value_id = key;
+      value_id.insert(value_id.end(), {{static_cast<int64_t>(index)}, row[call.argument_column]});
+      if (IsUnexpired(value_id)) {
+        accumulators[index].distinct_values[value_id.back()] = 0;
+      } else {
+        new_value_ids[index] = std::move(value_id);
+      }
+    }
+    aggregator_.Fold(row, accumulators);
+    for (const auto& [index, value_id] : new_value_ids) {
+      if (!accumulators[index].distinct_values.empty()) RenewStamp(value_id);
+    }
+    for (RowAccumulator& accumulator : accumulators) accumulator.distinct_values.clear();
+  }
+
+  const GroupAggregateNode& aggregate_;
   Aggregator aggregator_;
 };
 
@@ -60,8 +133,10 @@ class TopN final : public PerKeyOperator<std::vector<Row>, EncodeRows, DecodeRow
   }
 
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
-    std::vector<Row>& rows = FindOrCreateState(SelectColumns(row, top_.key_columns));
+    const Row key = SelectColumns(row, top_.key_columns);
+    std::vector<Row>& rows = FindOrCreateState(key);
     const auto index = static_cast<int64_t>(FindIndex(rows, row));
+    if (index < top_.last_rank) RenewStamp(key);
     rows.insert(rows.begin() + index, row);
     if (std::ssize(rows) > top_.last_rank) rows.pop_back();
     for (int64_t rank = std::max(top_.first_rank, index + 1); rank <= std::ssize(rows); ++rank) {

@@ -230,19 +230,17 @@ LogicalNodePtr ApplyStateTtl(const LogicalNodePtr& root, int64_t ttl_ms) {
   if (ttl_ms == 0) return root;
   auto node = std::make_shared<LogicalNode>(*root);
   for (LogicalNodePtr& input : node->inputs) input = ApplyStateTtl(input, ttl_ms);
-  auto* deduplicate = std::get_if<DeduplicateNode>(&node->operation);
-  if (deduplicate != nullptr && !deduplicate->state_ttl_ms) deduplicate->state_ttl_ms = ttl_ms;
+  std::visit(
+      [&](auto& operation) {
+        if constexpr (requires { operation.state_ttl_ms; })
+          operation.state_ttl_ms = operation.state_ttl_ms.value_or(ttl_ms);
+      },
+      node->operation);
   return node;
 }
 
 void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root) {
   if (ReadStateTtl(settings) == 0) return;
-  if (IsUpdatingNode(root)) {
-    throw PlanError(root.location,
-                    "with '{}', Flink would restart the keys of this updating result that were not written for that "
-                    "long; remove the setting, and give other operators their TTL with a STATE_TTL hint",
-                    kStateRetentionKey);
-  }
   const auto* over = std::get_if<OverAggregateNode>(&root.operation);
   if (over != nullptr ? !over->frame.IsBoundedRange() : std::holds_alternative<TemporalJoinNode>(root.operation)) {
     throw PlanError(root.location,

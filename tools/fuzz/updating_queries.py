@@ -6,11 +6,17 @@ from .aggregates import generate_aggregates
 from .columns import SCALAR_KINDS, Column, Kind
 from .job import Output, Query
 from .queries import QueryGenerator
-from .relations import Relation, join_names
+from .relations import DERIVED_STREAM, Relation, join_names
 
 
 class UpdatingQueryGenerator(QueryGenerator):
     """Each `add_` method returns a relation that starts with its unique key, and the length of that key."""
+
+    def generate_ttl_hint(self, source: Relation) -> str:
+        if source.has_open_order or self.draw_flag(0.6):
+            return ""
+        self.operators.update(("state TTL", DERIVED_STREAM))
+        return f"/*+ STATE_TTL('{source.name}' = '{self.timeline.unit * self.random.choice((1, 2, 10))} ms') */ "
 
     def add_group_aggregate(self, source: Relation, keys: list[Column]) -> tuple[Relation, int]:
         self.operators.add("aggregate without a window")
@@ -18,13 +24,15 @@ class UpdatingQueryGenerator(QueryGenerator):
         calls = generate_aggregates(self.random, source.columns, names, None, self.draw_planner_flag(0.2))
         if any(call.is_order_sensitive for call in calls) and not self.check_order_use(source):
             calls = [call for call in calls if not call.is_order_sensitive]
+        if hint := self.generate_ttl_hint(source):
+            calls = [call for call in calls if not call.is_distinct or "FILTER" not in call.sql]
         self.operators.update(call.function + (" DISTINCT" if call.is_distinct else "") for call in calls)
         # Without a count, Flink would omit a change between 0.0 and -0.0.
         count = Column(self.create_name("a"), Kind.INTEGER, "BIGINT")
         items = [f"{call.sql} AS {call.result.name}" for call in calls]
-        select = f"SELECT {join_names(keys, *items, f'COUNT(*) AS {count.name}')} FROM {source.name}"
+        select = f"SELECT {hint}{join_names(keys, *items, f'COUNT(*) AS {count.name}')} FROM {source.name}"
         select += f" GROUP BY {join_names(keys)}" if keys else ""
-        select += f" HAVING COUNT(*) > {self.random.choice((1, 5))}" if self.draw_flag(0.15) else ""
+        select += f" HAVING COUNT(*) > {self.random.choice((1, 5))}" if not hint and self.draw_flag(0.15) else ""
         result = replace(source, columns=(*keys, *(call.result for call in calls), count))
         return self.add_step(select, result), len(keys)
 

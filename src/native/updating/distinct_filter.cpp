@@ -32,10 +32,10 @@ class MaskCodec final : public RecordCodec {
 }  // namespace
 
 DistinctFilter::DistinctFilter(std::vector<int> group_columns, const Definition& definition, uint32_t table_id,
-                               const std::shared_ptr<PageAllocator>& pages)
+                               const std::shared_ptr<PageAllocator>& pages, const StateExpiry& expiry)
     : key_columns_(std::move(group_columns)),
       filter_columns_(definition.filter_columns),
-      table_(std::make_shared<MaskCodec>(), key_columns_.size() + 1, key_columns_.size(), table_id, pages) {
+      table_(std::make_shared<MaskCodec>(), key_columns_.size() + 1, key_columns_.size(), table_id, pages, expiry) {
   LOCKSTEP_CHECK(filter_columns_.size() <= kMaxFilterCount, "a mask cannot hold {} filters", filter_columns_.size());
   key_columns_.push_back(definition.argument_column);
 }
@@ -53,7 +53,7 @@ std::vector<FilterMask> DistinctFilter::EvaluateFilters(const Batch& rows) const
   return masks;
 }
 
-void DistinctFilter::AppendSelections(Batch& rows) {
+void DistinctFilter::AppendSelections(Batch& rows, const int64_t* clocks) {
   const KeyColumns keys(SelectElements(rows.columns, key_columns_), rows.row_count);
   const std::vector<FilterMask> masks = EvaluateFilters(rows);
   std::vector<FilterMask> new_masks(rows.row_count);
@@ -71,7 +71,8 @@ void DistinctFilter::AppendSelections(Batch& rows) {
     // Most rows repeat a value, and leave its record out of the next snapshot.
     size_t changed_count = 0;
     for (size_t index = 0; index < count; ++index) {
-      const bool is_changed = (masks[chunk_rows[index]] & ~LoadUnaligned<FilterMask>(records[index])) != 0;
+      const bool is_changed = (masks[chunk_rows[index]] & ~LoadUnaligned<FilterMask>(records[index])) != 0 ||
+                              (clocks != nullptr && table_.IsExpired(records[index], clocks[chunk_rows[index]]));
       chunk_rows[changed_count] = chunk_rows[index];
       slots[changed_count] = slots[index];
       records[changed_count] = records[index];
@@ -79,8 +80,11 @@ void DistinctFilter::AppendSelections(Batch& rows) {
     }
     table_.MarkChanged({slots.data(), changed_count}, {records.data(), changed_count});
     for (size_t index = 0; index < changed_count; ++index) {
+      if (clocks != nullptr) table_.ResetIfExpired(records[index], clocks[chunk_rows[index]]);
       const auto seen_mask = LoadUnaligned<FilterMask>(records[index]);
       new_masks[chunk_rows[index]] = masks[chunk_rows[index]] & ~seen_mask;
+      if (clocks != nullptr && new_masks[chunk_rows[index]] != 0)
+        table_.RenewStamp(records[index], clocks[chunk_rows[index]]);
       StoreMask(seen_mask | masks[chunk_rows[index]], records[index]);
     }
     if (table_.NeedsFlush()) table_.FlushToRuns();

@@ -18,10 +18,10 @@ class DistinctFilter {
   };
 
   DistinctFilter(std::vector<int> group_columns, const Definition& definition, uint32_t table_id,
-                 const std::shared_ptr<PageAllocator>& pages);
+                 const std::shared_ptr<PageAllocator>& pages, const StateExpiry& expiry);
 
-  // Appends one column for each of the definition's filters.
-  void AppendSelections(Batch& rows);
+  // Appends one column for each of the definition's filters. `clocks` are by row, or nullptr without a TTL.
+  void AppendSelections(Batch& rows, const int64_t* clocks);
 
   RecordTable& table() { return table_; }
   const RecordTable& table() const { return table_; }

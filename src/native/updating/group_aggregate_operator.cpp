@@ -76,29 +76,31 @@ class GroupProgram final : public RecordCodec {
 
 class GroupAggregateOperator final : public UpdatingOperator {
  public:
-  GroupAggregateOperator(const std::shared_ptr<const GroupProgram>& program, const std::vector<int>& key_columns,
-                         const std::shared_ptr<PageAllocator>& pages)
-      : UpdatingOperator(program, key_columns, pages), program_(program) {
-    for (const DistinctFilter::Definition& definition : program->distinct_filters())
-      distinct_filters_.emplace_back(key_columns, definition, /*table_id=*/distinct_filters_.size() + 1, pages);
+  GroupAggregateOperator(const std::shared_ptr<const GroupProgram>& program, const GroupAggregateNode& aggregate,
+                         const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline)
+      : UpdatingOperator(program, aggregate, pages, timeline), program_(program) {
+    for (const DistinctFilter::Definition& definition : program->distinct_filters()) {
+      const size_t table_id = distinct_filters_.size() + 1;
+      AddTable(distinct_filters_.emplace_back(aggregate.key_columns, definition, table_id, pages, expiry()).table());
+    }
   }
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     Batch rows = inputs.front();
     if (rows.row_count == 0) return;
-    for (DistinctFilter& filter : distinct_filters_) filter.AppendSelections(rows);
+    const int64_t* clocks = FindClocks(rows);
+    if (clocks != nullptr) rows.columns.pop_back();
+    for (DistinctFilter& filter : distinct_filters_) filter.AppendSelections(rows, clocks);
     VisitChunks(rows, output, [&](size_t first_row, std::span<uint32_t> slots, std::span<char*> records) {
       table().MarkChanged(slots, records);
       table().MarkPending(slots, records);
+      // Only the first row of a group can find it expired, so all resets can precede the updates.
+      for (size_t index = 0; clocks != nullptr && index < records.size(); ++index) {
+        table().ResetIfExpired(records[index], clocks[first_row + index]);
+        table().RenewStamp(records[index], clocks[first_row + index]);
+      }
       program_->layout().Update(rows.columns, first_row, records, table().heap_bytes());
     });
-  }
-
-  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
-    UpdatingOperator::Advance(watermark, row_budget, output);
-    for (DistinctFilter& filter : distinct_filters_) {
-      if (filter.table().NeedsFlush()) filter.table().FlushToRuns();
-    }
   }
 
   void Flush(OperatorOutput& output) override {
@@ -106,22 +108,6 @@ class GroupAggregateOperator final : public UpdatingOperator {
       program_->AppendResults(records, rows.columns);
       output.Emit(0, std::move(rows));
     });
-  }
-
-  void Snapshot(StateWriter& writer) override {
-    UpdatingOperator::Snapshot(writer);
-    for (DistinctFilter& filter : distinct_filters_) filter.table().Snapshot(writer);
-  }
-
-  void Restore(const StateBlock& block) override {
-    const uint32_t table_id = RecordTable::ReadTableId(block);
-    (table_id == 0 ? table() : distinct_filters_.at(table_id - 1).table()).Restore(block);
-  }
-
-  OperatorMetrics GetMetrics() const override {
-    OperatorMetrics metrics = UpdatingOperator::GetMetrics();
-    for (const DistinctFilter& filter : distinct_filters_) metrics += filter.table().GetMetrics();
-    return metrics;
   }
 
  private:
@@ -132,9 +118,10 @@ class GroupAggregateOperator final : public UpdatingOperator {
 }  // namespace
 
 std::unique_ptr<Operator> CreateGroupAggregateOperator(const LogicalNode& node,
-                                                       const std::shared_ptr<PageAllocator>& pages) {
+                                                       const std::shared_ptr<PageAllocator>& pages,
+                                                       const TimelineView* timeline) {
   return std::make_unique<GroupAggregateOperator>(std::make_shared<GroupProgram>(node),
-                                                  std::get<GroupAggregateNode>(node.operation).key_columns, pages);
+                                                  std::get<GroupAggregateNode>(node.operation), pages, timeline);
 }
 
 }  // namespace lockstep

@@ -19,6 +19,41 @@ constexpr size_t kRecordAlignment = 4;
 constexpr size_t kSliceRowCount = 1024;
 constexpr int kBlockIdBitsPerTable = 40;
 
+// Appends the clock of its last write to each record.
+class StampedCodec final : public RecordCodec {
+ public:
+  explicit StampedCodec(std::shared_ptr<const RecordCodec> inner)
+      : inner_(std::move(inner)), stamp_offset_(inner_->GetInitialRecord().size()) {}
+
+  std::string GetInitialRecord() const override {
+    std::string record = inner_->GetInitialRecord();
+    ByteWriter(record).Write(kMinWatermark);
+    return record;
+  }
+
+  void ExportRecords(std::span<char* const> records, std::vector<ColumnPtr>& columns) const override {
+    inner_->ExportRecords(records, columns);
+    std::vector<int64_t> stamps(records.size());
+    for (size_t row = 0; row < records.size(); ++row)
+      stamps[row] = LoadUnaligned<int64_t>(records[row] + stamp_offset_);
+    columns.push_back(MakeBigIntColumn(stamps));
+  }
+
+  void ImportRecords(std::span<const ColumnPtr> columns, std::span<char* const> records,
+                     uint64_t& heap_bytes) const override {
+    inner_->ImportRecords(columns.first(columns.size() - 1), records, heap_bytes);
+    for (size_t row = 0; row < records.size(); ++row)
+      std::memcpy(records[row] + stamp_offset_, columns.back()->data<int64_t>() + row, sizeof(int64_t));
+  }
+
+  void ResetRecord(char* record, uint64_t& heap_bytes) const override { inner_->ResetRecord(record, heap_bytes); }
+  bool OwnsHeapMemory() const override { return inner_->OwnsHeapMemory(); }
+
+ private:
+  const std::shared_ptr<const RecordCodec> inner_;
+  const size_t stamp_offset_;
+};
+
 std::string AppendFlags(std::string record) {
   record.resize((record.size() / kRecordAlignment + 1) * kRecordAlignment);
   return record;
@@ -39,8 +74,9 @@ void ForEachSlice(std::span<const uint32_t> slots, absl::FunctionRef<void(std::s
 }  // namespace
 
 RecordTable::RecordTable(std::shared_ptr<const RecordCodec> codec, size_t key_count, size_t distribution_key_count,
-                         uint32_t table_id, const std::shared_ptr<PageAllocator>& pages)
-    : codec_(std::move(codec)),
+                         uint32_t table_id, const std::shared_ptr<PageAllocator>& pages, const StateExpiry& expiry)
+    : expiry_(expiry),
+      codec_(expiry.ttl_ms == 0 ? std::move(codec) : std::make_shared<StampedCodec>(std::move(codec))),
       key_count_(key_count),
       distribution_key_count_(distribution_key_count),
       table_id_(table_id),
@@ -104,12 +140,17 @@ void RecordTable::AddEntries(const Batch& rows, EntryBuffer& entries) const {
     for (size_t row = 0; row < rows.row_count; ++row)
       hashes[row] = (group_hashes[row] & ~kLowBits) | (hashes[row] & kLowBits);
   }
+  const bool has_stamps = expiry_.ttl_ms != 0 && rows.columns.size() > key_count_;
   std::string bytes;
   for (size_t row = 0; row < rows.row_count; ++row) {
     bytes.resize(std::max(bytes.size(), GetMaxEncodedSize(rows.columns, row)));
     char* value = EncodeRow(std::span(rows.columns).first(key_count_), row, bytes.data());
     char* end = EncodeRow(std::span(rows.columns).subspan(key_count_), row, value);
-    entries.AddEntry({.hash = hashes[row] & kRunHashMask, .key = {bytes.data(), value}, .value = {value, end}});
+    entries.AddEntry(
+        {.hash = hashes[row] & kRunHashMask,
+         .expiry_time = has_stamps ? expiry_.GetExpiryTime(rows.columns.back()->data<int64_t>()[row]) : kMaxWatermark,
+         .key = {bytes.data(), value},
+         .value = {value, end}});
   }
 }
 

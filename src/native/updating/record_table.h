@@ -7,6 +7,7 @@
 
 #include "native/operator.h"
 #include "native/row_store.h"
+#include "native/updating/state_expiry.h"
 #include "state/change_log.h"
 #include "state/key_table.h"
 #include "state/runs/keyed_runs.h"
@@ -40,9 +41,9 @@ class RecordCodec {
 class RecordTable {
  public:
   // Keys have `key_count` columns, of which the first `distribution_key_count` select the key group. `table_id` starts
-  // the header of each of its blocks.
+  // the header of each of its blocks. `expiry` must outlive it.
   RecordTable(std::shared_ptr<const RecordCodec> codec, size_t key_count, size_t distribution_key_count,
-              uint32_t table_id, const std::shared_ptr<PageAllocator>& pages);
+              uint32_t table_id, const std::shared_ptr<PageAllocator>& pages, const StateExpiry& expiry);
   RecordTable(const RecordTable&) = delete;
   RecordTable& operator=(const RecordTable&) = delete;
   ~RecordTable();
@@ -56,6 +57,20 @@ class RecordTable {
 
   uint64_t& heap_bytes() { return heap_bytes_; }  // For those writes.
 
+  // These are for a TTL. The last two are writes.
+  bool IsExpired(const char* record, int64_t clock) const {
+    return expiry_.IsExpired(LoadUnaligned<int64_t>(record + flags_offset_ - sizeof(clock)), clock);
+  }
+  void RenewStamp(char* record, int64_t clock) const {
+    std::memcpy(record + flags_offset_ - sizeof(clock), &clock, sizeof(clock));
+  }
+  void ResetIfExpired(char* record, int64_t clock) {
+    if (IsExpired(record, clock)) codec_->ResetRecord(record, heap_bytes_);
+  }
+
+  // No later row has a clock below `clock`.
+  void DropExpiredRuns(int64_t clock) { runs_.AdvanceExpiry(std::min(clock, kMaxWatermark - 1)); }
+
   // Adds the slots to those whose results the owner has yet to emit. Snapshots include that set.
   void MarkPending(std::span<const uint32_t> slots, std::span<char* const> records);
 
@@ -68,7 +83,6 @@ class RecordTable {
 
   void Snapshot(StateWriter& writer);
   void Restore(const StateBlock& block);
-  static uint32_t ReadTableId(const StateBlock& block) { return ByteReader(block.header).Read<uint32_t>(); }
 
   OperatorMetrics GetMetrics() const;
 
@@ -81,6 +95,7 @@ class RecordTable {
   void RestoreRecords(const Batch& rows);
   void FreeRecords();
 
+  const StateExpiry& expiry_;
   const std::shared_ptr<const RecordCodec> codec_;
   const size_t key_count_;
   const size_t distribution_key_count_;

@@ -100,26 +100,34 @@ class RankListCodec final : public RecordCodec {
 
 class TopNOperator final : public UpdatingOperator {
  public:
-  TopNOperator(const TopNNode& top, const Schema& input, const std::shared_ptr<PageAllocator>& pages)
-      : UpdatingOperator(std::make_shared<RankListCodec>(), top.key_columns, pages),
+  TopNOperator(const TopNNode& top, const Schema& input, const std::shared_ptr<PageAllocator>& pages,
+               const TimelineView* timeline)
+      : UpdatingOperator(std::make_shared<RankListCodec>(), top, pages, timeline),
         top_(top),
         input_types_(GetColumnTypes(input)) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
-    const Batch& input = inputs.front();
+    Batch input = inputs.front();
     if (input.row_count == 0) return;
+    const int64_t* clocks = FindClocks(input);
+    input.columns.resize(input_types_.size());
     VisitChunks(input, output, [&](size_t first_row, std::span<uint32_t> slots, std::span<char*> records) {
       // Most rows of a busy key rank behind its whole list, and leave it unchanged.
       std::vector<uint32_t> rows;
       for (size_t index = 0; index < slots.size(); ++index) {
-        if (!EntersList(EncodeSortKey(input, first_row + index), FindList(records[index]))) continue;
+        const bool is_expired = clocks != nullptr && table().IsExpired(records[index], clocks[first_row + index]);
+        if (!is_expired && !EntersList(EncodeSortKey(input, first_row + index), FindList(records[index]))) continue;
         slots[rows.size()] = slots[index];
         records[rows.size()] = records[index];
         rows.push_back(first_row + index);
       }
       table().MarkChanged(slots.first(rows.size()), records.first(rows.size()));
       table().MarkPending(slots.first(rows.size()), records.first(rows.size()));
-      for (size_t index = 0; index < rows.size(); ++index) OfferRow(input, rows[index], records[index]);
+      for (size_t index = 0; index < rows.size(); ++index) {
+        if (clocks != nullptr) table().ResetIfExpired(records[index], clocks[rows[index]]);
+        if (OfferRow(input, rows[index], records[index]) && clocks != nullptr)
+          table().RenewStamp(records[index], clocks[rows[index]]);
+      }
     });
   }
 
@@ -169,11 +177,12 @@ class TopNOperator final : public UpdatingOperator {
     return list == nullptr || std::ssize(list->rows) < top_.last_rank || RanksBefore(sort_key, list->rows.back());
   }
 
-  void OfferRow(const Batch& input, size_t row, char* record) {
+  // Returns whether the row has entered the list.
+  bool OfferRow(const Batch& input, size_t row, char* record) {
     const std::string_view sort_key = EncodeSortKey(input, row);
     uint64_t& heap_bytes = table().heap_bytes();
     RankList& list = GetOrCreateList(record, heap_bytes);
-    if (!EntersList(sort_key, &list)) return;
+    if (!EntersList(sort_key, &list)) return false;
     if (std::ssize(list.rows) == top_.last_rank) {
       heap_bytes -= list.rows.back().GetByteSize();
       list.rows.pop_back();
@@ -184,6 +193,7 @@ class TopNOperator final : public UpdatingOperator {
     row_bytes_.resize(std::max(row_bytes_.size(), GetMaxEncodedSize(input.columns, row)));
     const std::string_view columns(row_bytes_.data(), EncodeRow(input.columns, row, row_bytes_.data()));
     heap_bytes += list.rows.emplace(position, sort_key, columns)->GetByteSize();
+    return true;
   }
 
   const TopNNode top_;
@@ -194,10 +204,11 @@ class TopNOperator final : public UpdatingOperator {
 
 }  // namespace
 
-std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages) {
+std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages,
+                                             const TimelineView* timeline) {
   const auto& top = std::get<TopNNode>(node.operation);
   LOCKSTEP_CHECK(top.last_rank >= 1, "a Top-N ends at rank {}", top.last_rank);
-  return std::make_unique<TopNOperator>(top, node.inputs.front()->schema, pages);
+  return std::make_unique<TopNOperator>(top, node.inputs.front()->schema, pages, timeline);
 }
 
 }  // namespace lockstep

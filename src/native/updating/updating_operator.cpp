@@ -1,8 +1,62 @@
 #include "native/updating/updating_operator.h"
 
 #include "native/aggregate/row_chunk.h"
+#include "native/chain/timeline_view.h"
 
 namespace lockstep {
+namespace {
+
+// Takes the place of a table id in the header that has StateExpiry::first_clock.
+constexpr uint32_t kClockId = UINT32_MAX;
+constexpr uint64_t kClockBlockId = uint64_t{1} << 60;
+
+}  // namespace
+
+void UpdatingOperator::Advance(int64_t /*watermark*/, size_t /*row_budget*/, OperatorOutput& output) {
+  if (expiry_.ttl_ms != 0) {
+    for (int64_t number = timeline_->applied_number();
+         expiry_.first_clock == kMinWatermark && number <= timeline_->last_number(); ++number) {
+      expiry_.first_clock = timeline_->GetClock(number);
+    }
+    for (RecordTable* table : tables_) table->DropExpiredRuns(timeline_->GetClock(timeline_->applied_number()));
+  }
+  LimitTable(output);
+  for (RecordTable* table : std::span(tables_).subspan(1)) {
+    if (table->NeedsFlush()) table->FlushToRuns();
+  }
+}
+
+void UpdatingOperator::Snapshot(StateWriter& writer) {
+  if (expiry_.ttl_ms != 0) {
+    std::string header;
+    ByteWriter(header).Write(kClockId);
+    ByteWriter(header).Write(expiry_.first_clock);
+    writer.Add(kClockBlockId, {std::move(header)});
+  }
+  for (RecordTable* table : tables_) table->Snapshot(writer);
+}
+
+void UpdatingOperator::Restore(const StateBlock& block) {
+  ByteReader header(block.header);
+  const auto table_id = header.Read<uint32_t>();
+  if (table_id != kClockId) return tables_.at(table_id)->Restore(block);
+  expiry_.first_clock = std::max(expiry_.first_clock, header.Read<int64_t>());
+}
+
+OperatorMetrics UpdatingOperator::GetMetrics() const {
+  OperatorMetrics metrics;
+  for (const RecordTable* table : tables_) metrics += table->GetMetrics();
+  return metrics;
+}
+
+const int64_t* UpdatingOperator::FindClocks(const Batch& input) const {
+  if (expiry_.ttl_ms == 0) return nullptr;
+  const auto* clocks = input.columns.back()->data<int64_t>();
+  const int64_t last_clock = clocks[input.row_count - 1];
+  LOCKSTEP_CHECK(last_clock < Int128{clocks[0]} + expiry_.ttl_ms, "the clocks {} to {} span the TTL", clocks[0],
+                 last_clock);
+  return clocks;
+}
 
 void UpdatingOperator::VisitChunks(const Batch& input, OperatorOutput& output, ChunkVisitor visit) {
   const KeyColumns keys(SelectElements(input.columns, key_columns_), input.row_count);

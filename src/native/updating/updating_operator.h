@@ -4,29 +4,36 @@
 #include "plan/logical_plan.h"
 
 // The native operators of plan/updating_results.h. They merge the changes of each key, and emit its current rows in
-// Flush and before it leaves their table. Their state is in `pages`.
+// Flush and before it leaves their table. Their state is in `pages`. With a TTL they are the root of a chain,
+// whose `timeline` outlives them. The last input column then has the rows' clocks, which span less than the TTL.
 namespace lockstep {
 
+class TimelineView;
+
 std::unique_ptr<Operator> CreateGroupAggregateOperator(const LogicalNode& node,
-                                                       const std::shared_ptr<PageAllocator>& pages);
+                                                       const std::shared_ptr<PageAllocator>& pages,
+                                                       const TimelineView* timeline);
 
 // It needs ordered input.
-std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages);
+std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages,
+                                             const TimelineView* timeline);
 
 // Their base: an operator without timers, and with one record for each key.
 class UpdatingOperator : public Operator {
  public:
-  UpdatingOperator(std::shared_ptr<const RecordCodec> codec, std::vector<int> key_columns,
-                   const std::shared_ptr<PageAllocator>& pages)
-      : key_columns_(std::move(key_columns)),
-        table_(std::move(codec), key_columns_.size(), key_columns_.size(), /*table_id=*/0, pages) {}
+  UpdatingOperator(std::shared_ptr<const RecordCodec> codec, const auto& operation,
+                   const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline)
+      : key_columns_(operation.key_columns),
+        timeline_(timeline),
+        expiry_{operation.state_ttl_ms.value_or(0)},
+        table_(std::move(codec), key_columns_.size(), key_columns_.size(), /*table_id=*/0, pages, expiry_) {}
 
-  void Advance(int64_t /*watermark*/, size_t /*row_budget*/, OperatorOutput& output) override { LimitTable(output); }
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) final;
   bool HasDueWork(int64_t /*watermark*/) const final { return false; }
   int64_t GetOutputWatermark(int64_t watermark) const final { return watermark; }
-  void Snapshot(StateWriter& writer) override { table_.Snapshot(writer); }
-  void Restore(const StateBlock& block) override { table_.Restore(block); }
-  OperatorMetrics GetMetrics() const override { return table_.GetMetrics(); }
+  void Snapshot(StateWriter& writer) final;
+  void Restore(const StateBlock& block) final;
+  OperatorMetrics GetMetrics() const final;
 
  protected:
   using ChunkVisitor = absl::FunctionRef<void(size_t first_row, std::span<uint32_t> slots, std::span<char*> records)>;
@@ -35,12 +42,22 @@ class UpdatingOperator : public Operator {
   void VisitChunks(const Batch& input, OperatorOutput& output, ChunkVisitor visit);
 
   RecordTable& table() { return table_; }
+  const StateExpiry& expiry() const { return expiry_; }
+
+  // Returns nullptr without a TTL.
+  const int64_t* FindClocks(const Batch& input) const;
+
+  // Makes a table with the next id a part of the state.
+  void AddTable(RecordTable& table) { tables_.push_back(&table); }
 
  private:
   void LimitTable(OperatorOutput& output);
 
   const std::vector<int> key_columns_;
+  const TimelineView* timeline_;
+  StateExpiry expiry_;
   RecordTable table_;
+  std::vector<RecordTable*> tables_ = {&table_};  // By id.
 };
 
 }  // namespace lockstep

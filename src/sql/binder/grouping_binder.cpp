@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/option_reader.h"
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/constraint_inference.h"
 #include "sql/binder/grouping_sets.h"
@@ -10,12 +11,21 @@
 
 namespace lockstep {
 
+AggregateRelation BindAggregateHints(const SelectClause& select, const Scope& scope) {
+  AggregateRelation aggregate{.has_ttl_hint = !select.state_ttl_hint.empty()};
+  if (select.state_ttl_hint.size() != 1) return aggregate;
+  const auto& [name, option] = *select.state_ttl_hint.begin();
+  if (std::ranges::count(scope.columns, name, &ScopeColumn::table_name) == std::ssize(scope.columns))
+    aggregate.hinted_ttl_ms = ParseDurationMs(option.value);
+  return aggregate;
+}
+
 GroupingBinder::GroupingBinder(const SelectClause& select, RelationPtr input, const Scope& scope,
                                const TimeZone& time_zone)
     : input_(std::move(input)),
       binder_(scope, time_zone),
       location_(select.grouping_location),
-      has_ttl_hint_(!select.state_ttl_hint.empty()) {
+      hinted_aggregate_(BindAggregateHints(select, scope)) {
   size_t legacy_window_count = 0;
   std::map<const SyntaxExpression*, int> bound_keys;  // The sets of a CUBE share their keys.
   for (const SyntaxExpressions& set : ExpandGroupingSets(select.grouping_sets, binder_)) {
@@ -173,8 +183,8 @@ RelationPtr GroupingBinder::CreateRelation() const {
 }
 
 RelationPtr GroupingBinder::CreateAggregate(const std::vector<int>& key_indexes) const {
-  AggregateRelation operation{.expanded_key_count = key_sets_.size() > 1 ? keys_.size() : 0,
-                              .has_ttl_hint = has_ttl_hint_};
+  AggregateRelation operation = hinted_aggregate_;
+  operation.expanded_key_count = key_sets_.size() > 1 ? keys_.size() : 0;
   for (const int index : key_indexes) operation.keys.push_back(keys_.expressions()[index]);
   for (const Term& term : terms_) {
     if (const auto* aggregate = std::get_if<AggregateTerm>(&term)) operation.terms.push_back(*aggregate);

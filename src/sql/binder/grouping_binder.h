@@ -59,7 +59,7 @@ class GroupingBinder {
   RelationPtr input_;
   ExpressionBinder binder_;
   SqlLocation location_;
-  bool has_ttl_hint_;
+  AggregateRelation hinted_aggregate_;
   ExpressionSet keys_;
   KeySyntaxIndex key_syntax_{binder_};
   std::vector<std::vector<int>> key_sets_;  // Sorted indexes into keys_.
@@ -67,5 +67,8 @@ class GroupingBinder {
   std::vector<Term> terms_;
   std::map<std::string, int> term_indexes_;
 };
+
+// Returns an aggregate that has only the hints of `select`.
+AggregateRelation BindAggregateHints(const SelectClause& select, const Scope& scope);
 
 }  // namespace lockstep

@@ -273,7 +273,9 @@ class SelectBinder {
     ExpressionSet keys;
     for (ExpressionPtr& output : project.expressions)
       output = MakeColumnReference(keys.FindOrAdd(output), output->type);
-    const RelationPtr aggregate = MakeRelation(AggregateRelation{.keys = keys.expressions()}, {relation_}, location);
+    AggregateRelation operation = BindAggregateHints(select_, scope_);
+    operation.keys = keys.expressions();
+    const RelationPtr aggregate = MakeRelation(std::move(operation), {relation_}, location);
     return MakeRelation(std::move(project), {aggregate}, location);
   }
 

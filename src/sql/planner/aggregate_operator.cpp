@@ -139,8 +139,12 @@ Schema MakeAggregateSchema(const auto& node, const LogicalNode& input) {
 // Returns the output of the operator: the keys and the aggregates.
 PlannedStream CreateGroupAggregate(const AggregateRelation& aggregate, const PlannedStream& input,
                                    SqlLocation location) {
-  if (aggregate.has_ttl_hint) throw PlanError(location, "an aggregation without a window takes no STATE_TTL hint");
-  GroupAggregateNode node;
+  if (aggregate.has_ttl_hint && !aggregate.hinted_ttl_ms) {
+    throw PlanError(location,
+                    "the STATE_TTL hint of an aggregation takes the only table or alias in FROM, and a duration such "
+                    "as '1 h'");
+  }
+  GroupAggregateNode node{.state_ttl_ms = aggregate.hinted_ttl_ms};
   const ExpressionSet columns = LowerAggregate(aggregate.keys, aggregate.terms, node);
   const LogicalNodePtr source = MakeCalc(input.node, nullptr, columns.expressions(), {}, location);
   Schema schema = MakeAggregateSchema(node, *source);

@@ -182,6 +182,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"RefuseUndeclaredNulls",
      [](QueryState& state) { RefuseUndeclaredNulls(*state.query.root, state.input.cast_columns); }},
     {"EnforceNotNull", EnforceSinkNotNull},
+    {"ValidateUpdatingTtl", ValidateRoot<ValidateUpdatingTtl>},
     {"RefuseDeletingFilter", [](QueryState& state) { RefuseDeletingFilter(state.query.root); }},
     {"SelectStringOrder", RewriteBothRoots<SelectStringOrder>},
     {"PushFieldAccess", RewriteBothRoots<PushFieldAccess>},

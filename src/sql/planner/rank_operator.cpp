@@ -17,8 +17,6 @@ void ValidateUpdatingRank(const RankRelation& rank, const PlannedStream& input, 
                     "Flink's optimizer decides whether this ROW_NUMBER would update its results; partition it by "
                     "window_start and window_end, unchanged");
   }
-  if (rank.hinted_ttl_ms.value_or(0) != 0)
-    throw PlanError(location, "a ROW_NUMBER that updates its results takes no STATE_TTL hint");
 }
 
 template <typename Node>
@@ -71,6 +69,7 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
     auto top = MakeTopN<TopNNode>(rank, columns, location);
     top.key_columns = std::move(key_columns);
     top.keeps_last = deduplicates;
+    top.state_ttl_ms = rank.hinted_ttl_ms;
     node.operation = std::move(top);
   } else if (!has_window) {
     node.operation = DeduplicateNode{std::move(key_columns), time_column, rank.hinted_ttl_ms};

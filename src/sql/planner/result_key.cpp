@@ -4,6 +4,7 @@
 
 #include "expression/row_evaluator.h"
 #include "plan/fingerprint.h"
+#include "plan/state_ttl.h"
 #include "plan/updating_results.h"
 #include "sql/planner/calc.h"
 
@@ -109,6 +110,7 @@ const AggregateCall* FindAggregateCall(const LogicalNode& node, const Expression
 // Whether `condition` over a row of `node` stays TRUE through all changes of that row, once it is.
 bool StaysTrue(const ExpressionPtr& condition, const LogicalNode& node, const KeyMatcher& key) {
   if (key.DependsOnlyOnKey(condition)) return true;
+  if (GetStateTtl(node) != 0) return false;
   const std::string& name = condition->function_name;
   const Expressions& operands = condition->arguments;
   if (name == "AND" || name == "OR")
@@ -173,7 +175,27 @@ void RefuseDeletingFilter(const LogicalNodePtr& root) {
   throw PlanError(node.location,
                   "a condition on this updating result can become false for a row that was written, which would have "
                   "to be retracted; select the condition as a column. A condition can test the key, a lower bound of "
-                  "COUNT or MAX, or an upper bound of MIN");
+                  "COUNT or MAX, or an upper bound of MIN; with a state TTL, only the key");
+}
+
+void ValidateUpdatingTtl(const LogicalNode& root) {
+  const LogicalNode& node = SkipCalcs(root);
+  if (!IsUpdatingNode(node) || GetStateTtl(node) == 0) return;
+  if (const auto* top = std::get_if<TopNNode>(&node.operation)) {
+    if (top->keeps_last) return;
+    throw PlanError(node.location,
+                    "with a state TTL, the cache of Flink's Top-N decides when it forgets a key; remove the TTL, or "
+                    "give this SELECT a STATE_TTL hint of '0 s'");
+  }
+  std::map<int, int> filter_columns;  // By argument.
+  for (const AggregateCall& call : std::get<GroupAggregateNode>(node.operation).aggregates) {
+    if (!call.is_distinct) continue;
+    if (filter_columns.try_emplace(call.argument_column, call.filter_column).first->second == call.filter_column)
+      continue;
+    throw PlanError(node.location,
+                    "with a state TTL, Flink's optimizer decides which DISTINCT calls over one argument forget a value "
+                    "together; write CASE WHEN condition THEN argument END instead of each FILTER");
+  }
 }
 
 void RefuseSharedUpdatingKeys(const std::vector<Query>& queries) {

@@ -19,6 +19,9 @@ void ValidateUpdatingKey(const LogicalNodePtr& root, const std::set<int>& key_co
 // Throws PlanError if the filter of an updating result can reject a row that it has accepted before a change.
 void RefuseDeletingFilter(const LogicalNodePtr& root);
 
+// Throws PlanError if the clock of a state TTL does not determine an updating result.
+void ValidateUpdatingTtl(const LogicalNode& root);
+
 // Throws PlanError if another query can write a key of a query with an updating result.
 void RefuseSharedUpdatingKeys(const std::vector<Query>& queries);
 

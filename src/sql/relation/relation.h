@@ -79,6 +79,7 @@ struct AggregateRelation {
   bool has_uncertain_slicing = false;  // Flink's cost estimates decide whether this aggregate assigns its windows.
   int expanded_key_count = 0;          // For one of several grouping sets: the number of keys in all of them.
   bool has_ttl_hint = false;
+  std::optional<int64_t> hinted_ttl_ms;  // If that hint is valid for an aggregation.
 };
 
 struct RankKey {

@@ -23,7 +23,9 @@ class KeyedRuns {
  public:
   enum class Kind : uint8_t {
     kAppend,
-    kReplace,  // Only the last entry of a key and time counts, so merges may drop the others. No entry expires.
+    // Only the last entry of a key and time counts, so merges may drop the others. Once it has expired, a probe can
+    // see an earlier one that has not.
+    kReplace,
   };
 
   explicit KeyedRuns(std::shared_ptr<PageAllocator> pages, Kind kind = Kind::kAppend)

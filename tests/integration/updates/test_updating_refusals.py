@@ -13,6 +13,7 @@ CREATE VIEW ranked AS SELECT k, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v DES
 CREATE VIEW windowed AS SELECT * FROM TUMBLE(TABLE bid, DESCRIPTOR(t), INTERVAL '1' SECOND);
 INSERT INTO results {query};
 """
+TTL_HINT = "/*+ STATE_TTL('bid' = '1 h') */"
 WINDOW_COUNTS = "SELECT k, v, COUNT(*) FROM windowed GROUP BY k, v, window_start, window_end"
 
 
@@ -55,7 +56,9 @@ def test_a_unique_key_is_accepted(tmp_path, key, query, operator):
         ("a", "SELECT * FROM totals UNION ALL SELECT k, v, v FROM bid", "have no unique key"),
         ("a", "SELECT k, COUNT(*), SUM(v) FROM bid GROUP BY ROLLUP (k)", "have no unique key"),
         ("a", "SELECT * FROM totals; INSERT INTO results SELECT k, s, n FROM totals", "replace each other's rows"),
-        ("a", "SELECT /*+ STATE_TTL('bid' = '1 h') */ k, COUNT(*), SUM(v) FROM bid GROUP BY k", "no STATE_TTL hint"),
+        ("a", f"SELECT {TTL_HINT} k, COUNT(*), SUM(v) FROM windowed GROUP BY k", "the only table or alias in FROM"),
+        ("a", f"SELECT {TTL_HINT} k, 1, 2 FROM bid GROUP BY k HAVING COUNT(*) > 1", "would have to be retracted"),
+        ("a", f"SELECT {TTL_HINT} 1, COUNT(DISTINCT v), COUNT(DISTINCT v) FILTER (WHERE k > 1) FROM bid", "together"),
         ("a", WINDOW_COUNTS, "or all keys of that result"),
         ("a, b", WINDOW_COUNTS.replace("window_end", "window_end + INTERVAL '0' SECOND"), "optimizer decides"),
     ],
@@ -64,6 +67,7 @@ def test_a_result_that_upserts_cannot_express_is_refused(tmp_path, key, query, r
     assert reason in explain_query(tmp_path, key, query, REFUSED_STATUS).stderr
 
 
-def test_a_state_ttl_is_refused(tmp_path):
-    result = explain_query(tmp_path, "a", "SELECT * FROM totals", REFUSED_STATUS, "SET 'table.exec.state.ttl' = '1 h';")
-    assert "would restart the keys of this updating result" in result.stderr
+def test_a_top_n_with_a_state_ttl_is_refused(tmp_path):
+    setting = "SET 'table.exec.state.ttl' = '1 h';"
+    result = explain_query(tmp_path, "a", "SELECT * FROM ranked WHERE r = 1", REFUSED_STATUS, setting)
+    assert "the cache of Flink's Top-N" in result.stderr
