@@ -31,8 +31,10 @@ public final class ClockedStateBackend implements StateBackend, StateBackendFact
     @SuppressWarnings("unchecked")
     public <K> CheckpointableKeyedStateBackend<K> createKeyedStateBackend(KeyedStateBackendParameters<K> parameters)
             throws Exception {
+        WatermarkClock watermarkClock = new WatermarkClock(parameters.getEnv());
+        CanonicalSchedule.current.eventListeners.add(watermarkClock::currentTimestamp);
         TtlTimeProvider clock = () ->
-                CanonicalSchedule.current.appendSettings != null ? tickMillis : readWatermark(parameters.getEnv());
+                CanonicalSchedule.current.appendSettings != null ? tickMillis : watermarkClock.currentTimestamp();
         return backend.createKeyedStateBackend((KeyedStateBackendParameters<K>) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {KeyedStateBackendParameters.class},
                 (proxy, method, arguments) ->
@@ -44,13 +46,39 @@ public final class ClockedStateBackend implements StateBackend, StateBackendFact
         return backend.createOperatorStateBackend(parameters);
     }
 
+    /** Counts from an operator's first finite watermark, so that earlier entries have the stamp of that watermark. */
+    private static final class WatermarkClock implements TtlTimeProvider {
+        private final Object environment;
+        private long firstWatermark = Long.MIN_VALUE;
+
+        WatermarkClock(Object environment) {
+            this.environment = environment;
+        }
+
+        @Override
+        public synchronized long currentTimestamp() {
+            long watermark = readWatermark(environment);
+            if (firstWatermark == Long.MIN_VALUE) {
+                firstWatermark = watermark;
+            }
+            return watermark - firstWatermark < 0 ? Long.MAX_VALUE : watermark - firstWatermark;
+        }
+    }
+
     /** A keyed operator is the first of its task. Its timer service has the new watermark before any timer fires. */
     private static long readWatermark(Object environment) {
-        Object value = environment;
-        for (String name : "containingTask invokable mainOperator timeServiceManager timerServices".split(" ")) {
-            value = readInheritedField(value, name);
+        Object operator = readFieldPath(environment, "containingTask invokable mainOperator");
+        var timerServices = ((Map<?, ?>) readFieldPath(operator, "timeServiceManager timerServices")).values();
+        return timerServices.isEmpty()
+                ? (Long) readFieldPath(operator, "combinedWatermark combinedWatermarkStatus combinedWatermark")
+                : ((InternalTimerService<?>) timerServices.iterator().next()).currentWatermark();
+    }
+
+    private static Object readFieldPath(Object object, String fieldNames) {
+        for (String name : fieldNames.split(" ")) {
+            object = readInheritedField(object, name);
         }
-        return ((InternalTimerService<?>) ((Map<?, ?>) value).values().iterator().next()).currentWatermark();
+        return object;
     }
 
     private static Object readInheritedField(Object object, String name) {
