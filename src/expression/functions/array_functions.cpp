@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <bit>
+#include <cmath>
 #include <set>
 
 #include "expression/column_loop.h"
@@ -197,6 +199,44 @@ ExpressionPtr ResolveSplit(FunctionCall& call) {
   return call.Bind(MakeArrayType({TypeKind::kString}), Split, kCanFail);
 }
 
+// Interpolates linearly between the two nearest of `sorted_values`, whose positions count from 1.
+double InterpolatePercentile(const Row& sorted_values, double fraction) {
+  const double position = fraction * static_cast<double>(sorted_values.size() - 1) + 1;
+  const auto get_value = [&](double rank) { return sorted_values.at(static_cast<size_t>(rank) - 1).Get<double>(); };
+  const double below = std::floor(position);
+  const double above = std::ceil(position);
+  // The weighted sum of two equal values could round.
+  if (std::bit_cast<uint64_t>(get_value(below)) == std::bit_cast<uint64_t>(get_value(above))) return get_value(below);
+  return (above - position) * get_value(below) + (position - below) * get_value(above);
+}
+
+// $PERCENTILE(values, fraction) completes the aggregate PERCENTILE. `fraction` is a DOUBLE or an array of them.
+ExpressionPtr ResolvePercentile(FunctionCall& call) {
+  const DataType list_type = MakeArrayType({TypeKind::kDouble});
+  call.RequireArguments({TypeFamily::kAny, TypeFamily::kAny});
+  if (call.GetType(0) != list_type || (call.GetType(1) != list_type && call.GetType(1).kind != TypeKind::kDouble) ||
+      call.arguments[1]->kind != Expression::Kind::kLiteral) {
+    throw PlanError("PERCENTILE takes a number, and a constant number or ARRAY of numbers");
+  }
+  const bool is_list = call.GetType(1) == list_type;
+  const Row fractions = is_list && !call.arguments[1]->literal.IsNull() ? call.arguments[1]->literal.Get<Row>()
+                                                                        : Row{call.arguments[1]->literal};
+  for (const Value& fraction : fractions) {
+    const bool is_valid = !fraction.IsNull() && fraction.Get<double>() >= 0 && fraction.Get<double>() <= 1;
+    if (!is_valid) throw PlanError("the percentage of PERCENTILE must be from 0 to 1");
+  }
+  const auto compute = [=](std::span<const Value> arguments) {
+    Row values = arguments[0].IsNull() ? Row() : arguments[0].Get<Row>();
+    std::erase_if(values, [](const Value& value) { return value.IsNull(); });
+    if (values.empty()) return Value{};
+    std::ranges::sort(values, KeyLess());
+    Row results;
+    for (const Value& fraction : fractions) results.push_back({InterpolatePercentile(values, fraction.Get<double>())});
+    return is_list ? Value{std::move(results)} : results.front();
+  };
+  return call.BindKernel(CreateValueKernel(call.GetType(1), /*can_fail=*/false, compute));
+}
+
 }  // namespace
 
 void RegisterArrayFunctions(FunctionRegistry& registry) {
@@ -209,6 +249,7 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
   registry["ARRAY_SLICE"] = ResolveSlice;
   registry["ARRAY_CONCAT"] = ResolveConcatenation;
   registry["ARRAY_JOIN"] = ResolveJoin;
+  registry["$PERCENTILE"] = ResolvePercentile;
   registry["SPLIT"] = ResolveSplit;
 }
 

@@ -71,6 +71,7 @@ AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBi
   const auto prototype = GetAggregatePrototypes().find(name);
   if (prototype == GetAggregatePrototypes().end()) {
     if (name == "LAG") throw PlanError(call.location, "LAG needs OVER");
+    if (name == "PERCENTILE") throw PlanError(call.location, "PERCENTILE with OVER is not supported");
     throw PlanError(call.location, "the aggregate function {} is not supported", name);
   }
   AggregateTerm term = prototype->second;
@@ -95,6 +96,31 @@ AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBi
     throw PlanError(call.location, "{} does not accept {}", name, term.argument->type.ToString());
   }
   return term;
+}
+
+ExpressionPtr BindPercentile(const SyntaxExpression& call, const ExpressionBinder& binder,
+                             const std::function<ExpressionPtr(const AggregateTerm& term)>& add_term) {
+  if (call.arguments.size() != 2 || call.is_distinct)
+    throw PlanError(call.location,
+                    "PERCENTILE takes a value and a percentage; a frequency and DISTINCT are not supported");
+  const ExpressionPtr value =
+      ReduceComputedFloat(WrapPendingColumn(MergePendingCasts(binder.Bind(*call.arguments[0]))));
+  const ExpressionPtr fraction = binder.Bind(*call.arguments[1]);
+  const bool is_list = fraction->type.kind == TypeKind::kArray;
+  for (const DataType& type : {value->type, is_list ? GetChildType(fraction->type, 0) : fraction->type}) {
+    if (!type.IsNumeric()) throw PlanError(call.location, "PERCENTILE does not accept {}", type.ToString());
+  }
+  const DataType double_type{TypeKind::kDouble};
+  const DataType result_type = is_list ? MakeArrayType(double_type) : double_type;
+  const ExpressionPtr values = add_term({.function = AggregateFunction::kListAgg,
+                                         .argument = MakeCast(value, double_type),
+                                         .filter = call.filter ? binder.BindCondition(*call.filter) : nullptr,
+                                         .location = call.location,
+                                         .array_form = ArrayForm::kIgnoresNulls});
+  const Value constant = EvaluateConstant(MakeCast(fraction, result_type), call.arguments[1]->location);
+  return AttachLocation(call.location, [&] {
+    return AttachConstraints(MakeCall("$PERCENTILE", {values, MakeLiteral(constant, result_type)}), {});
+  });
 }
 
 }  // namespace lockstep

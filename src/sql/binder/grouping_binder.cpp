@@ -62,6 +62,11 @@ GroupingBinder::GroupingBinder(const SelectClause& select, RelationPtr input, co
 ExpressionPtr GroupingBinder::BindTerm(const SyntaxExpression& syntax, const ExpressionBinder& caller) {
   if (IsAggregateCall(syntax) && !syntax.over) {
     if (key_sets_.empty()) location_ = syntax.location;
+    if (syntax.function_name == "PERCENTILE") {
+      return BindPercentile(syntax, binder_, [&](const AggregateTerm& values) {
+        return AddTerm(values, values.ComputeIdentity(), values.InferType());
+      });
+    }
     AggregateTerm term = BindAggregateCall(syntax, binder_);
     // Flink appends IS TRUE to a nullable filter.
     if (term.filter && !IsNotNull(*term.filter, input_->columns)) term.filter = SimplifyCondition(term.filter);

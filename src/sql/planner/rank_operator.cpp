@@ -19,6 +19,25 @@ void ValidateUpdatingRank(const RankRelation& rank, const PlannedStream& input, 
   }
 }
 
+// Without bounds, Flink numbers the rows with an OVER aggregate.
+bool CountsRowsByTime(const RankRelation& rank, const PlannedStream& input) {
+  return rank.first_rank == 1 && rank.last_rank == RankRelation::kUnbounded && rank.hinted_ttl_ms.value_or(0) == 0 &&
+         rank.order.size() == 1 && !rank.order[0].is_descending &&
+         input.GetTraits(*rank.order[0].expression).is_event_time;
+}
+
+PlannedStream CreateRowCounter(const RankRelation& rank, const PlannedStream& input, SqlLocation location) {
+  OverRelation over{.time = rank.order[0].expression, .frame = {.is_rows = true}, .terms = {{.location = location}}};
+  ExpressionSet columns = MakeColumnSet(input);
+  for (const ExpressionPtr& key : rank.keys)
+    over.keys.push_back(MakeColumnReference(columns.FindOrAdd(key), key->type));
+  const PlannedStream counted =
+      CreateOverAggregate(over, ApplyCalc(input, nullptr, columns.expressions(), {}, location), location);
+  Expressions outputs = MakeReferences(*input.node);
+  outputs.push_back(MakeReferences(*counted.node).back());
+  return ApplyCalc(counted, nullptr, std::move(outputs), {}, location);
+}
+
 template <typename Node>
 Node MakeTopN(const RankRelation& rank, ExpressionSet& columns, SqlLocation location) {
   Node node{.first_rank = rank.first_rank, .last_rank = rank.last_rank};
@@ -45,6 +64,7 @@ Expressions RemoveBoundCasts(const Expressions& written_keys, const PlannedStrea
 }  // namespace
 
 PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location) {
+  if (CountsRowsByTime(rank, input)) return CreateRowCounter(rank, input, location);
   ValidateRange(rank, location);
   const Expressions keys = RemoveBoundCasts(rank.keys, input);
   const ExpressionPtr start = input.FindRole(keys, WindowRole::kStart);

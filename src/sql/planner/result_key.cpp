@@ -129,6 +129,10 @@ bool StaysTrue(const ExpressionPtr& condition, const LogicalNode& node, const Ke
          moves_only_by(operands[1 - greater_index], {AggregateFunction::kMin});
 }
 
+bool HasPercentile(const ExpressionPtr& value) {
+  return value->function_name == "$PERCENTILE" || std::ranges::any_of(value->arguments, HasPercentile);
+}
+
 std::optional<Value> FindConstantOutput(const Query& query, int column) {
   ExpressionPtr value = ViewAsCalc(query.unfiltered_root).projections.at(column);
   if (value->function_name == "$ENFORCE_NOT_NULL") value = ExpressionPtr(value->arguments.front());
@@ -186,6 +190,12 @@ void ValidateUpdatingTtl(const LogicalNode& root) {
     throw PlanError(node.location,
                     "with a state TTL, the cache of Flink's Top-N decides when it forgets a key; remove the TTL, or "
                     "give this SELECT a STATE_TTL hint of '0 s'");
+  }
+  if (const auto* calc = std::get_if<CalcNode>(&root.operation);
+      calc != nullptr && std::ranges::any_of(calc->projections, HasPercentile)) {
+    throw PlanError(
+        node.location,
+        "with a state TTL, Flink's PERCENTILE forgets each value by itself; remove the TTL, or use a window");
   }
   std::map<int, int> filter_columns;  // By argument.
   for (const AggregateCall& call : std::get<GroupAggregateNode>(node.operation).aggregates) {
