@@ -92,13 +92,33 @@ TimeZone GetConstantZone(const FunctionCall& call, size_t index) {
   return TimeZone::Load(call.GetConstantString(index, "time zone"));
 }
 
+// Successive rows mostly have the same second. `pattern` is that of `pattern_text`, and shows no fraction of a second.
+void FormatSecond(const DatePattern& pattern, std::string_view pattern_text, int64_t local_time, std::string& output) {
+  thread_local struct {
+    std::string pattern_text;
+    int64_t second = 0;
+    std::string text;
+  } last;
+  const int64_t second = FloorDivide(local_time, kMillisPerSecond);
+  if (last.second != second || last.pattern_text != pattern_text) {
+    pattern.Format({local_time}, output);
+    last.pattern_text = pattern_text;
+    last.second = second;
+    last.text = output;
+  } else {
+    output = last.text;
+  }
+}
+
 ExpressionPtr ResolveDateFormat(FunctionCall& call) {
   call.RequireArguments({TypeFamily::kAny, TypeFamily::kString});
   const std::string& pattern_text = call.GetConstantString(1, "pattern");
   if (call.GetType(0).IsTimestamp()) {
     const TimeZone zone = call.GetType(0).kind == TypeKind::kTimestampLtz ? call.time_zone : TimeZone();
-    return call.Bind(TypeKind::kString, [zone, pattern = DatePattern(pattern_text, kJavaTime, kFormat)](
+    const bool shows_fraction = pattern_text.find_first_of("SnNA") != std::string::npos;
+    return call.Bind(TypeKind::kString, [=, pattern = DatePattern(pattern_text, kJavaTime, kFormat)](
                                             Timestamp time, StringRef /*pattern*/, std::string& output) {
+      if (!shows_fraction) return FormatSecond(pattern, pattern_text, zone.ToLocalTime(time.millis), output);
       pattern.Format({zone.ToLocalTime(time.millis), time.nanos}, output);
     });
   }
