@@ -102,6 +102,11 @@ ExpressionPtr RandomExpressions::GenerateCall(const std::string& function_name) 
     for (ExpressionPtr& argument : arguments) argument = GenerateArgument();
     if (function_name == "$REQUIRE_SAME" && !arguments.empty())
       arguments.back() = MakeLiteral({std::string("$aggregate_form")}, {TypeKind::kString});
+    if (function_name == "$PERCENTILE") {
+      std::erase_if(arguments, [](const ExpressionPtr& argument) { return argument->type.kind != kDouble; });
+      if (arguments.empty()) continue;
+      arguments = {MakeCall("ARRAY", arguments), MakeLiteral({0.3}, {kDouble})};
+    }
     try {
       ExpressionPtr call =
           function_name.ends_with("CAST")

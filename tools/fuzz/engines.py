@@ -34,19 +34,19 @@ KILL_WITH_PARENT_PREFIX = ("setpriv", "--pdeathsig=KILL")
 
 def run_process(case: Path, command: Sequence[str | Path], timeout: float) -> tuple[int | None, str]:
     """Returns the exit status and the output. The status is None if the process and its children were killed."""
-    is_run = command[1] == "run"
+    prints_rows = command[1] == "run" and "'connector'='print'" in (case / "job.sql").read_text()
     with (case / PRINTED_FILE).open("ab") as printed_file:
         # A kill can leave a part of a line, which the next run prints again.
         printed_file.truncate((case / PRINTED_FILE).read_bytes().rfind(b"\n") + 1)
         with subprocess.Popen(
             [*KILL_WITH_PARENT_PREFIX, *command],
             cwd=case,
-            stdout=printed_file if is_run else subprocess.PIPE,
-            stderr=subprocess.PIPE if is_run else subprocess.STDOUT,
+            stdout=printed_file if prints_rows else subprocess.PIPE,
+            stderr=subprocess.PIPE if prints_rows else subprocess.STDOUT,
             start_new_session=True,
         ) as process:
             try:
-                output = process.communicate(timeout=timeout)[1 if is_run else 0]
+                output = process.communicate(timeout=timeout)[1 if prints_rows else 0]
                 return process.returncode, output.decode(errors="replace").strip()
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)

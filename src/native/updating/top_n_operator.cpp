@@ -35,7 +35,7 @@ struct RankList {
   size_t emitted_count = 0;                // So many leading rows have not changed since the last emission.
 };
 
-RankList* FindList(const char* record) { return LoadUnaligned<RankList*>(record); }
+RankList* FindList(const char* record) { return static_cast<RankList*>(LoadUnaligned<void*>(record)); }
 void StoreList(RankList* list, char* record) { std::memcpy(record, static_cast<void*>(&list), sizeof(void*)); }
 
 RankList& GetOrCreateList(char* record, uint64_t& heap_bytes) {
