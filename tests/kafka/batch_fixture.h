@@ -50,16 +50,13 @@ inline std::string MakeTransactionMarker(int64_t offset, int64_t producer_id, bo
 // The buffer has exactly the promised padding, so that AddressSanitizer sees any read beyond it.
 inline FetchedPartition MakeFetched(const std::string& batches, int64_t high_watermark = 1000) {
   FetchedPartition fetched{.high_watermark = high_watermark, .last_stable_offset = high_watermark};
-  fetched.buffer.data.reset(new char[batches.size() + Record::kPadding]);
-  fetched.batches = {fetched.buffer.data.get(), batches.copy(fetched.buffer.data.get(), batches.size())};
+  fetched.buffer.reset(new char[batches.size() + Record::kPadding]);
+  fetched.batches = {fetched.buffer.get(), batches.copy(fetched.buffer.get(), batches.size())};
   return fetched;
 }
 
 inline BatchCursor MakeCursor(const KafkaPartition& partition = {}, ConsumeOptions options = {}) {
-  return {std::make_shared<KafkaPartition>(partition),
-          {partition.start_offset},
-          std::move(options),
-          std::make_shared<BufferPool>(1 << 20)};
+  return {std::make_shared<KafkaPartition>(partition), {partition.start_offset}, std::move(options)};
 }
 
 // Returns "offset=value" for each record.

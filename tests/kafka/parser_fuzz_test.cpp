@@ -98,14 +98,13 @@ class ParserFuzzTest : public testing::Test {
 TEST_F(ParserFuzzTest, FetchResponsesAndRecordBatches) {
   const MetadataColumn headers{
       .type = {.kind = TypeKind::kMap, .fields = {{"", {TypeKind::kString}}, {"", {TypeKind::kString}}}}};
-  const auto pool = std::make_shared<BufferPool>(0);
   RunIterations([&](bool is_mutated) {
     std::vector<std::string> expected_records;
     const std::string response = MakeFetchResponse(is_mutated, expected_records);
     FragmentingStream stream(response, random_);
     WireReader reader(stream, response.size());
     PrefetchState state(std::make_shared<KafkaPartition>(), {}, true);
-    for (FetchedPartition& fetched : ReadFetchResponse(reader, *pool, {}, kFetchApi.version))
+    for (FetchedPartition& fetched : ReadFetchResponse(reader, {}, kFetchApi.version))
       state.AcceptResponse(std::move(fetched), {});
     BatchCursor cursor = MakeCursor({}, {.keeps_details = true});
     for (FetchedPartition& fetched : state.TakeFetches()) cursor.Append(std::move(fetched));

@@ -153,12 +153,11 @@ void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, cons
 }
 
 std::vector<FetchedPartition> BrokerConnection::FetchPartitions(std::span<const PartitionFetch> partitions,
-                                                                bool reads_committed, BufferPool& pool,
-                                                                size_t max_response_bytes) {
+                                                                bool reads_committed, size_t max_response_bytes) {
   std::vector<FetchedPartition> response;
   CallNegotiated(kFetchApi, [&](const KafkaApi& api) {
     Exchange(api, WriteFetchRequest(partitions, reads_committed, api.version, max_response_bytes),
-             [&](WireReader& reader) { response = ReadFetchResponse(reader, pool, partitions, api.version); });
+             [&](WireReader& reader) { response = ReadFetchResponse(reader, partitions, api.version); });
   });
   if (GetVersion(kFetchApi) < kFirstFetchVersionWithTopicIds) ConfirmTopicIds(partitions, response);
   return response;

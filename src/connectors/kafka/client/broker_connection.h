@@ -85,7 +85,7 @@ class BrokerConnection {
 
   // As Call, for the request of WriteFetchRequest.
   std::vector<FetchedPartition> FetchPartitions(std::span<const PartitionFetch> partitions, bool reads_committed,
-                                                BufferPool& pool, size_t max_response_bytes = kMaxFetchResponseBytes);
+                                                size_t max_response_bytes = kMaxFetchResponseBytes);
 
   // Opens a new session. Throws as Call does.
   void Connect();

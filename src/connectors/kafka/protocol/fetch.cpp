@@ -9,7 +9,7 @@ namespace {
 constexpr int32_t kMaxRemoteReadMs = 5000;
 constexpr uint32_t kDivergingEpochTag = 0;
 
-FetchedPartition ReadFetchedPartition(const TopicId& topic_id, WireReader& reader, BufferPool& pool) {
+FetchedPartition ReadFetchedPartition(const TopicId& topic_id, WireReader& reader) {
   FetchedPartition fetched{.topic_id = topic_id,
                            .partition = reader.ReadInt32(),
                            .error = KafkaError{reader.ReadInt16()},
@@ -19,9 +19,9 @@ FetchedPartition ReadFetchedPartition(const TopicId& topic_id, WireReader& reade
   reader.ReadStructs([&] { fetched.aborted_transactions.push_back({reader.ReadInt64(), reader.ReadInt64()}); });
   reader.ReadInt32();  // Preferred read replica.
   if (const size_t size = reader.ReadLength(); size > 0) {
-    fetched.buffer = pool.Allocate(size);
-    reader.ReadBytes(fetched.buffer.data.get(), size);
-    fetched.batches = {fetched.buffer.data.get(), size};
+    fetched.buffer = AllocateFetchBuffer(size);
+    reader.ReadBytes(fetched.buffer.get(), size);
+    fetched.batches = {fetched.buffer.get(), size};
   }
   for (uint32_t count = reader.ReadVarint(); count > 0; --count) {
     const uint32_t tag = reader.ReadVarint();
@@ -78,8 +78,8 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
   return request;
 }
 
-std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool,
-                                                std::span<const PartitionFetch> partitions, int16_t version) {
+std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, std::span<const PartitionFetch> partitions,
+                                                int16_t version) {
   reader.ReadInt32();  // Throttle time. The broker enforces it by not reading the next request.
   CheckKafkaError(KafkaError{reader.ReadInt16()}, "a fetch");
   reader.ReadInt32();  // Session id.
@@ -88,7 +88,7 @@ std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& 
     const TopicId topic_id =
         version >= kFirstFetchVersionWithTopicIds ? reader.ReadTopicId() : FindTopicId(partitions, reader.ReadString());
     for (size_t count = reader.ReadLength(); count > 0; --count) {
-      response.push_back(ReadFetchedPartition(topic_id, reader, pool));
+      response.push_back(ReadFetchedPartition(topic_id, reader));
     }
   });
   return response;

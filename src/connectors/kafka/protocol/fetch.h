@@ -7,7 +7,7 @@
 
 #include "common/buffer_manager.h"
 #include "connectors/kafka/protocol/api.h"
-#include "connectors/kafka/protocol/buffer_pool.h"
+#include "connectors/kafka/protocol/fetch_buffer.h"
 #include "connectors/kafka/protocol/wire.h"
 
 namespace lockstep {
@@ -39,7 +39,7 @@ struct FetchedPartition {
   int64_t last_stable_offset = -1;
   int64_t diverging_offset = -1;  // If not -1, the log has been truncated to this offset.
   std::vector<AbortedTransaction> aborted_transactions;
-  PooledBuffer buffer;       // Each partition has its own, so that a paused one retains no other's bytes.
+  FetchBuffer buffer;        // Each partition has its own, so that a paused one retains no other's bytes.
   std::string_view batches;  // In `buffer`. The last may be incomplete.
   // If set, the batches are instead the last `spilled_size` bytes of this.
   PagePtr page;
@@ -64,7 +64,7 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
                              size_t max_response_bytes = kMaxFetchResponseBytes);
 
 // `partitions` and `version` are those of the request.
-std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool,
-                                                std::span<const PartitionFetch> partitions, int16_t version);
+std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, std::span<const PartitionFetch> partitions,
+                                                int16_t version);
 
 }  // namespace lockstep

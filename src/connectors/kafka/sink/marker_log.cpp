@@ -201,11 +201,10 @@ const MarkerSnapshot& MarkerLog::ReadWithoutBarrier() {
 const MarkerSnapshot& MarkerLog::ReadUntil(int64_t end_offset) {
   // A write names the topic, and only a fetch has its id.
   if (end_offset < next_offset_) throw MakeMissingClaimError(fmt::format("the marker topic '{}'", topic_.name));
-  const auto pool = std::make_shared<BufferPool>(kUncommittedFetchSize);
   while (next_offset_ <= end_offset) {
     RetryKafkaOperation([&](bool is_retry) {
       if (is_retry) RefreshTopic(client_, topic_);
-      FetchedPartition fetched = FetchUncommitted(client_, topic_, 0, next_offset_, *pool);
+      FetchedPartition fetched = FetchUncommitted(client_, topic_, 0, next_offset_);
       const int64_t fetch_offset = next_offset_;
       while (const std::optional<RecordBatch> batch = RecordBatch::Parse(fetched.batches)) {
         scanner_->ReadBatch(*batch);

@@ -107,7 +107,7 @@ class TransactionReader {
       FetchedPartition fetched;
       RetryKafkaOperation([&](bool is_retry) {
         if (is_retry) RefreshTopic(client_, topic_);
-        fetched = FetchUncommitted(client_, topic_, partition, offset, *pool_);
+        fetched = FetchUncommitted(client_, topic_, partition, offset);
         if (fetched.high_watermark < min_high_watermark) {
           throw TransientError("the leader of {}-{} has the high watermark {}, but offset {} was acknowledged",
                                topic_.name, partition, fetched.high_watermark, min_high_watermark - 1);
@@ -125,7 +125,6 @@ class TransactionReader {
   KafkaClient& client_;
   TopicMetadata& topic_;
   const ProducerIdentity producer_;
-  const std::shared_ptr<BufferPool> pool_ = std::make_shared<BufferPool>(kUncommittedFetchSize);
   std::vector<int64_t> start_offsets_;    // By partition.
   std::vector<int64_t> high_watermarks_;  // By partition.
 };

@@ -18,9 +18,8 @@ constexpr size_t kSpareOutputSize = 32 << 10;
 
 }  // namespace
 
-BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
-                         std::shared_ptr<BufferPool> pool)
-    : partition_(std::move(partition)), position_(position), options_(std::move(options)), pool_(std::move(pool)) {}
+BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options)
+    : partition_(std::move(partition)), position_(position), options_(std::move(options)) {}
 
 void BatchCursor::Append(FetchedPartition fetched) {
   if (fetched.GetBatchByteCount() == 0) return;
@@ -114,9 +113,9 @@ RecordBatch BatchCursor::LoadBatch() {
   std::array<char, RecordBatch::kHeaderSize> header;
   fetched.page->ReadPart(position, header);
   const size_t size = RecordBatch::ReadSize({header.data(), header.size()});
-  fetched.buffer = pool_->Allocate(size);
-  fetched.page->ReadPart(position, {fetched.buffer.data.get(), size});
-  return RecordBatch::Parse({fetched.buffer.data.get(), size}).value();
+  fetched.buffer = AllocateFetchBuffer(size);
+  fetched.page->ReadPart(position, {fetched.buffer.get(), size});
+  return RecordBatch::Parse({fetched.buffer.get(), size}).value();
 }
 
 void BatchCursor::RemoveBatch(size_t size) {
@@ -152,8 +151,8 @@ std::optional<std::string_view> BatchCursor::ReadContent(const RecordBatch& batc
   batch.VerifyChecksum();
   if (IsAborted(batch) || !has_records) return std::nullopt;
   if (is_compressed) return Decompress(batch, max_bytes, chunk);
-  if (chunk.buffers.empty() || chunk.buffers.back() != fetches_.front().buffer.data) {
-    chunk.buffers.push_back(fetches_.front().buffer.data);
+  if (chunk.buffers.empty() || chunk.buffers.back() != fetches_.front().buffer) {
+    chunk.buffers.push_back(fetches_.front().buffer);
   }
   return batch.records();
 }

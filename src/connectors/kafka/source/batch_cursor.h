@@ -17,8 +17,7 @@ namespace lockstep {
 // bytes. It verifies checksums and drops control batches and aborted transactions. Not thread-safe.
 class BatchCursor {
  public:
-  BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
-              std::shared_ptr<BufferPool> pool);
+  BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options);
 
   // `fetched.batches` must consist of whole batches.
   void Append(FetchedPartition fetched);
@@ -57,7 +56,6 @@ class BatchCursor {
   std::shared_ptr<const KafkaPartition> partition_;
   LogPosition position_;
   ConsumeOptions options_;
-  std::shared_ptr<BufferPool> pool_;
   // Each one's aborted transactions are sorted by descending offset, and removed when the cursor reaches them.
   std::deque<FetchedPartition> fetches_;
   size_t buffered_byte_count_ = 0;

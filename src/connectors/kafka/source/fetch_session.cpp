@@ -112,7 +112,6 @@ class FetchSession final : public SourceSession {
       : context_(std::move(context)),
         options_(std::move(options)),
         monitor_(std::move(monitor)),
-        pool_(std::make_shared<BufferPool>(max_buffered_bytes / 2)),
         cancellation_(::eventfd(0, EFD_CLOEXEC)),
         budget_(max_buffered_bytes) {
     if (!cancellation_.is_open()) throw TransientError("cannot create an event descriptor: errno {}", errno);
@@ -157,8 +156,7 @@ class FetchSession final : public SourceSession {
       AssignLeader(subscription, topic->second);
     }
     if (subscription->broker == nullptr) metadata_wakeup_.notify_one();
-    return std::make_unique<Reader>(*this, partition_index, subscription,
-                                    BatchCursor(partition, position, options_, pool_));
+    return std::make_unique<Reader>(*this, partition_index, subscription, BatchCursor(partition, position, options_));
   }
 
  private:
@@ -440,7 +438,7 @@ class FetchSession final : public SourceSession {
     std::exception_ptr error;
     try {
       RequestLogEndOffsets(connection, request, fetches);
-      response = connection.FetchPartitions(request, options_.reads_committed, *pool_, max_response_bytes);
+      response = connection.FetchPartitions(request, options_.reads_committed, max_response_bytes);
     } catch (...) {
       error = std::current_exception();
     }
@@ -621,7 +619,6 @@ class FetchSession final : public SourceSession {
   const std::shared_ptr<ConnectionContext> context_;
   const ConsumeOptions options_;
   const std::shared_ptr<const OutageMonitor> monitor_;
-  const std::shared_ptr<BufferPool> pool_;
   const FileDescriptor cancellation_;
   ReplicaRequirements replica_requirements_;  // Only the metadata thread uses it.
 

@@ -30,7 +30,6 @@ std::optional<int64_t> LogInspector::FindLocalStartOffset() const {
 // A broker scans for an offset from its last index entry, so a corrupt batch can hide the next few.
 int64_t LogInspector::FindReadableOffset(OffsetRange offsets) const {
   const PartitionLeader& leader = topic_.GetLeader(partition_);
-  const auto pool = std::make_shared<BufferPool>(0);
   std::optional<int64_t> first_empty_offset;
   const auto is_omitted = [&](int64_t offset) {
     const PartitionFetch fetch{.topic_id = topic_.id,
@@ -40,7 +39,7 @@ int64_t LogInspector::FindReadableOffset(OffsetRange offsets) const {
                                .max_bytes = 1,
                                .topic_name = topic_.name};
     const std::vector<FetchedPartition> response =
-        client_.GetConnection(leader.address).FetchPartitions({&fetch, 1}, /*reads_committed=*/false, *pool);
+        client_.GetConnection(leader.address).FetchPartitions({&fetch, 1}, /*reads_committed=*/false);
     if (response.empty()) throw TransientError("the broker throttles the fetches of topic '{}'", topic_.name);
     const FetchedPartition& fetched = response.front();
     if (fetched.error == KafkaError::kCorruptMessage) return true;
