@@ -12,36 +12,47 @@
 namespace lockstep {
 namespace {
 
-// Encodes the keys or the values of a batch.
+// The keys or the values of a batch.
+struct EncodedPayloads {
+  // Null without a format.
+  std::string_view GetPayload(size_t row) const {
+    if (is_null.empty() || is_null[row]) return {};
+    const size_t start = row == 0 ? 0 : row_ends[row - 1];
+    return {bytes.data() + start, row_ends[row] - start};
+  }
+
+  std::string bytes;
+  std::vector<size_t> row_ends;
+  std::vector<bool> is_null;
+};
+
+// It retains no buffer between calls, because a job has one instance for each sink and worker.
 class PartEncoder {
  public:
   explicit PartEncoder(const PayloadLayout& part)
       : encoder_(part.format ? part.format->CreateEncoder() : nullptr), column_indexes_(part.column_indexes) {}
 
-  void Encode(const Batch& rows) {
-    if (!encoder_) return;
+  // `rows` is not empty.
+  EncodedPayloads Encode(const Batch& rows) {
+    constexpr size_t kMaxReservedBytes = size_t{4} << 20;
+    EncodedPayloads payloads;
+    if (!encoder_) return payloads;
     Batch projection{.row_count = rows.row_count};
     for (const int index : column_indexes_) projection.columns.push_back(rows.columns[index]);
-    payloads_.clear();
-    row_ends_.clear();
-    encoder_->Encode(projection, "", payloads_, row_ends_);
-    is_null_.resize(rows.row_count);
-    for (size_t row = 0; row < rows.row_count; ++row) is_null_[row] = encoder_->WritesNullPayload(projection, row);
-  }
-
-  // Null without a format.
-  std::string_view GetPayload(size_t row) const {
-    if (!encoder_ || is_null_[row]) return {};
-    const size_t start = row == 0 ? 0 : row_ends_[row - 1];
-    return {payloads_.data() + start, row_ends_[row] - start};
+    payloads.bytes.reserve(std::min(rows.row_count * last_row_bytes_ * 17 / 16, kMaxReservedBytes));
+    payloads.row_ends.reserve(rows.row_count);
+    encoder_->Encode(projection, "", payloads.bytes, payloads.row_ends);
+    last_row_bytes_ = payloads.bytes.size() / rows.row_count;
+    payloads.is_null.resize(rows.row_count);
+    for (size_t row = 0; row < rows.row_count; ++row)
+      payloads.is_null[row] = encoder_->WritesNullPayload(projection, row);
+    return payloads;
   }
 
  private:
   std::unique_ptr<Encoder> encoder_;
   std::vector<int> column_indexes_;
-  std::string payloads_;
-  std::vector<size_t> row_ends_;
-  std::vector<bool> is_null_;
+  size_t last_row_bytes_ = 0;  // The mean of the last batch.
 };
 
 // As in Flink, an entry whose name or value is NULL gives no header.
@@ -73,13 +84,16 @@ class MessageEncoder final : public SinkEncoder {
 
   void Encode(const Batch& rows, std::string& staged_bytes) override {
     if (rows.row_count == 0) return;
-    key_.Encode(rows);
-    value_.Encode(rows);
+    const EncodedPayloads keys = key_.Encode(rows);
+    const EncodedPayloads values = value_.Encode(rows);
+    constexpr size_t kUsualFramingBytes = 8;
+    staged_bytes.reserve(staged_bytes.size() + keys.bytes.size() + values.bytes.size() +
+                         rows.row_count * kUsualFramingBytes);
     ByteWriter writer(staged_bytes);
     for (size_t row = 0; row < rows.row_count; ++row) {
       body_.clear();
-      AppendNullableBytes(key_.GetPayload(row), body_);
-      AppendNullableBytes(value_.GetPayload(row), body_);
+      AppendNullableBytes(keys.GetPayload(row), body_);
+      AppendNullableBytes(values.GetPayload(row), body_);
       if (headers_index_) {
         AppendHeaders(rows.columns[*headers_index_]->GetValue(row), body_);
       } else {
