@@ -15,7 +15,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMinWakeupSize = 8 << 10;
-constexpr size_t kMaxWakeupSize = 1 << 20;
+constexpr size_t kMaxWakeupSize = 8 << 20;
 constexpr int kMaxWakeupDelayMs = 20;                       // On a slow network, any byte then counts as progress.
 constexpr std::chrono::milliseconds kAddressTimeout{3000};  // After it, the host's next address is tried.
 
@@ -78,23 +78,27 @@ size_t BrokerSocket::ReadSome(char* destination, size_t capacity) {
     }
     if (size == 0) ThrowFailure("the broker closed it");
     if (errno != EAGAIN && errno != EINTR) ThrowFailure(DescribeErrno());
-    WaitForExpectedBytes();
+    if (!PollForExpectedBytes()) WaitUntilReady(POLLIN);
   }
 }
 
-// A broker writes each partition of a response by itself, and waking up for each costs more than copying it.
-void BrokerSocket::WaitForExpectedBytes() {
+void BrokerSocket::ExpectBytes(size_t size) {
+  expected_size_ = size;
+  if (!tls_) PollForExpectedBytes();
+}
+
+// A broker writes each partition of a response by itself, and waking up for each costs more than copying it. A reader
+// that follows the writer closely also contends for the socket's lock, and sends a window update for each read.
+bool BrokerSocket::PollForExpectedBytes() {
+  if (expected_size_ < kMinWakeupSize) return false;
   const auto set_wakeup_size = [this](int size) {
     ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &size, sizeof(size));
   };
-  if (expected_size_ >= kMinWakeupSize) {
-    set_wakeup_size(static_cast<int>(std::min(expected_size_, kMaxWakeupSize)));
-    pollfd descriptor{socket_.get(), POLLIN, 0};
-    const bool is_ready = ::poll(&descriptor, 1, kMaxWakeupDelayMs) > 0;
-    set_wakeup_size(1);
-    if (is_ready) return;
-  }
-  WaitUntilReady(POLLIN);
+  set_wakeup_size(static_cast<int>(std::min(expected_size_, kMaxWakeupSize)));
+  pollfd descriptor{socket_.get(), POLLIN, 0};
+  const bool is_ready = ::poll(&descriptor, 1, kMaxWakeupDelayMs) > 0;
+  set_wakeup_size(1);
+  return is_ready;
 }
 
 void BrokerSocket::Write(std::string_view bytes) {

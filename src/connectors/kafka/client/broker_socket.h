@@ -30,11 +30,12 @@ class BrokerSocket final : public ByteStream {
   // Whether the peer has closed the connection. Does not block.
   bool IsClosedByPeer() const;
 
-  // Tells that `size` more bytes are on their way, so that ReadSome may wait for many of them at once.
-  void ExpectBytes(size_t size) { expected_size_ = size; }
+  // Tells that `size` more bytes are on their way. This call and ReadSome then wait briefly for many of them at once.
+  void ExpectBytes(size_t size);
 
  private:
-  void WaitForExpectedBytes();
+  // Returns false if few bytes are expected, or if they are slow to arrive.
+  bool PollForExpectedBytes();
   void WaitUntilReady(int16_t events) const;
   // Returns false if none of `events` occurs within `timeout`.
   bool PollSocket(int16_t events, std::chrono::milliseconds timeout) const;
