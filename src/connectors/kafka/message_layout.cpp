@@ -91,7 +91,8 @@ std::vector<std::string> ReadTopicNames(OptionReader& options) {
 }
 
 bool IsValidTopicName(const std::string& name) {
-  return RE2::FullMatch(name, "[A-Za-z0-9._-]{1,249}") && name != "." && name != "..";
+  static const RE2 kTopicName("[A-Za-z0-9._-]{1,249}");
+  return RE2::FullMatch(name, kTopicName) && name != "." && name != "..";
 }
 
 }  // namespace lockstep
