@@ -31,6 +31,7 @@ OutputCollector::OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_i
       output_row_counts_(plan.logical_plan.queries.size()),
       late_row_counts_(plan.logical_plan.queries.size()) {
   for (const Query& query : plan.logical_plan.queries) quoted_sink_names_.push_back(QuoteJson(query.sink->name));
+  for (const TablePtr& table : plan.logical_plan.tables) quoted_table_names_.push_back(QuoteJson(table->name));
 }
 
 void OutputCollector::AddRows(EncodedRows rows) {
@@ -93,10 +94,18 @@ OutputCollector::LateRecords OutputCollector::TakeLateRecords() {
 // A row that several operators drop gets one line if they report it at about the same time, on one node.
 std::string OutputCollector::FormatLateRecords(LateRecords records) const {
   std::string lines;
-  std::ranges::sort(records, {}, &LateReport::record);
+  // Most rows are late for one of a few combinations of operators.
+  using Reporters = std::vector<std::pair<const std::vector<int>*, Lateness>>;
+  std::map<Reporters, std::string> drop_texts;
+  Reporters reporters;
+  std::ranges::stable_sort(records, {}, &LateReport::record);
   for (auto begin = records.begin(), end = begin; begin != records.end(); begin = end) {
-    while (end != records.end() && end->record == begin->record) ++end;
-    lines += FormatAuditLine("late", begin->record.first, begin->record.second, FormatDrops({begin, end}));
+    for (reporters.clear(); end != records.end() && end->record == begin->record; ++end) {
+      reporters.emplace_back(end->query_indexes, end->lateness);
+    }
+    std::string& drop_text = drop_texts[reporters];
+    if (drop_text.empty()) drop_text = FormatDrops({begin, end});
+    lines += FormatAuditLine("late", begin->record.first, begin->record.second, drop_text);
   }
   return lines;
 }
@@ -164,11 +173,10 @@ void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_o
 
 std::string OutputCollector::FormatAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
                                              std::string_view details) const {
-  const std::string& table_name = plan_.logical_plan.tables.at(GetTableIndex(partition_id))->name;
   const int64_t offset = GetOffset(position);
   return fmt::format(R"({{"kind":"{}","table":{},"partition":{},"offset":{},"row":{},{}}})"
                      "\n",
-                     kind, QuoteJson(table_name), GetPartitionIndex(partition_id), offset,
+                     kind, quoted_table_names_.at(GetTableIndex(partition_id)), GetPartitionIndex(partition_id), offset,
                      position - MakePosition(offset), details);
 }
 

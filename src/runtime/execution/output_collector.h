@@ -54,8 +54,9 @@ class OutputCollector {
   const uint64_t checkpoint_id_;
   const size_t max_buffered_bytes_;
   EngineHost& host_;
-  std::vector<std::string> quoted_sink_names_;  // By query index.
-  std::map<int, OutputSegment> buffers_;        // By query index.
+  std::vector<std::string> quoted_sink_names_;   // By query index.
+  std::vector<std::string> quoted_table_names_;  // By table index.
+  std::map<int, OutputSegment> buffers_;         // By query index.
   size_t buffered_bytes_ = 0;
   LateRecords late_records_;
   std::vector<WatermarkOverride> overrides_;
