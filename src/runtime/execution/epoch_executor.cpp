@@ -175,7 +175,9 @@ void EpochExecutor::RouteSourceRows(int source_index, TableEpoch table, Router& 
   const StreamId stream{source_index, SourceStep::kRowOutput};
   const auto route_rows = [&](const Batch& rows) { router.Route(stream, rows); };
   if (graph_.ReachesExchange(stream)) {
-    AssembleOrderedBatches(std::move(table.slices), context_.sizes.GetSourceRowCount(topology_), route_rows);
+    router.JoinSparseResults([&] {
+      AssembleOrderedBatches(std::move(table.slices), context_.sizes.GetSourceRowCount(topology_), route_rows);
+    });
   } else {
     // Combiners and sinks need no order between batches.
     AssembleSmallBatches(table.slices, route_rows);

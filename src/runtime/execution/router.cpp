@@ -16,6 +16,9 @@ namespace {
 // A connection carries frames of up to 2 GiB, and PeerChannels appends to a payload.
 constexpr size_t kMaxPayloadBytes = size_t{2000} << 20;
 
+// A result is sparse if it has at most this part of its input's rows, so that copying it costs little.
+constexpr size_t kMinSparseDivisor = 8;
+
 Batch CopySlice(const RoutingCursor& cursor, size_t row_count) {
   if (row_count == cursor.rows.row_count) return cursor.rows;
   const BatchSlice slice{&cursor.rows, cursor.next_row, cursor.next_row + row_count};
@@ -42,6 +45,39 @@ void Router::Route(StreamId stream, const Batch& rows) {
 
 void Router::RouteDeferredRows() {
   for (RoutingCursor& cursor : std::exchange(state_.deferred_rows, {})) RouteSlices(std::move(cursor));
+  RouteAllSparseResults();
+}
+
+void Router::JoinSparseResults(absl::FunctionRef<void()> route_batches) {
+  state_.joins_sparse_results = true;
+  route_batches();
+  RouteAllSparseResults();
+}
+
+void Router::RouteResult(int step_index, const Batch& rows, double expansion, bool is_sparse) {
+  if (rows.row_count == 0) return;
+  // Waiting rows must not retain much memory that was computed for them.
+  if (!is_sparse || !state_.joins_sparse_results || expansion > 1 ||
+      state_.computed_bytes > context_.limits.slice_bytes / 4) {
+    RouteSparseResults(step_index);
+    return RouteRows({step_index}, rows, expansion);
+  }
+  SparseResults& results = state_.sparse_results[step_index];
+  results.batches.push_back(rows);
+  results.row_count += rows.row_count;
+  if (results.row_count >= 2 * context_.sizes.batch_row_count) RouteSparseResults(step_index);
+}
+
+void Router::RouteSparseResults(int step_index) {
+  if (!state_.sparse_results.contains(step_index)) return;
+  const Batch rows = ConcatenateBatches(state_.sparse_results.extract(step_index).mapped().batches);
+  RouteRows({step_index}, rows, 1);
+}
+
+// They would be deferred behind later input of their transforms, so they wait until no rows are deferred.
+void Router::RouteAllSparseResults() {
+  while (!state_.sparse_results.empty() && state_.deferred_rows.empty())
+    RouteSparseResults(state_.sparse_results.begin()->first);
 }
 
 void Router::RouteRows(StreamId stream, const Batch& rows, double expansion) {
@@ -97,8 +133,8 @@ void Router::TransformSlice(const Transform& transform, RoutingCursor& cursor) {
   }
   cursor.next_row += row_count;
   const double expected_count = static_cast<double>(row_count) * static_cast<double>(expansion_factor);
-  RouteRows({cursor.consumer.step_index}, rows,
-            cursor.expansion * static_cast<double>(rows.row_count) / expected_count);
+  RouteResult(cursor.consumer.step_index, rows, cursor.expansion * static_cast<double>(rows.row_count) / expected_count,
+              /*is_sparse=*/rows.row_count <= row_count / kMinSparseDivisor);
   // Waiting rows share string blocks. They can have copies of the elements, so freed elements still count.
   rows = {};
   state_.computed_bytes -= string_blocks.RemoveFreedBlocks();

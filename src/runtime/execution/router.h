@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <map>
 #include <memory>
@@ -50,9 +52,17 @@ struct RoutingCursor {
   size_t slice_row_count = SIZE_MAX;  // For the next call of a transform.
 };
 
+// Small results of a transform that wait to be joined into one batch.
+struct SparseResults {
+  std::vector<Batch> batches;
+  size_t row_count = 0;
+};
+
 // What one step of a producer passes from each of its Router objects to the next.
 struct RoutingState {
   std::vector<RoutingCursor> deferred_rows;  // In the order in which they must be routed.
+  bool joins_sparse_results = false;
+  std::map<int, SparseResults> sparse_results;  // By step index.
   size_t computed_bytes = 0;
   uint64_t next_sequence_number = 0;
   uint64_t* producer_sequence_number = nullptr;  // If set, it replaces `next_sequence_number`.
@@ -80,6 +90,11 @@ class Router {
 
   void Route(StreamId stream, const Batch& rows);
   void RouteDeferredRows();
+
+  // For batches that `route_batches` passes to Route in canonical order. The few rows that a selective transform
+  // keeps of each are joined, so that later steps and other nodes pay the fixed costs of a batch less often.
+  void JoinSparseResults(absl::FunctionRef<void()> route_batches);
+
   void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows, Lateness lateness);
 
   // For one call of the step `step_index`, after which ReportSkippedResults takes what `scope` has collected.
@@ -121,6 +136,9 @@ class Router {
   void RouteRows(StreamId stream, const Batch& rows, double expansion);
   void RouteSlices(RoutingCursor cursor);
   void TransformSlice(const Transform& transform, RoutingCursor& cursor);
+  void RouteResult(int step_index, const Batch& rows, double expansion, bool is_sparse);
+  void RouteSparseResults(int step_index);
+  void RouteAllSparseResults();
   Batch TakeEncodableSlice(RoutingCursor& cursor, size_t max_share_count) const;
   bool ShouldSpillRows() const { return state_.computed_bytes > context_.limits.computed_bytes; }
   void EncodeForSink(int query_index, const Batch& rows);

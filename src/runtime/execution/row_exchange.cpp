@@ -62,6 +62,8 @@ Task RowExchange::RunRouting(const RoutingPtr& routing, SinkEncoders& encoders, 
     if (was_resumed) --resumed_routing_count_;
     AddOutput(routing->epoch, output);
     if (!routing->state.deferred_rows.empty()) return PauseRouting(routing, output);
+    LOCKSTEP_CHECK(routing->state.sparse_results.empty(), "the results of {} transforms were not routed",
+                   routing->state.sparse_results.size());
     routing->completion();
   };
 }
