@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/simd.h"
 #include "types/calendar.h"
 #include "types/record_error.h"
 
@@ -13,6 +14,23 @@ constexpr size_t kBytesPerSegment = 160;
 
 int64_t ClampToClock(int64_t timestamp) {
   return std::min(std::max(timestamp, int64_t{kMinClock}), int64_t{kMaxClock});
+}
+
+struct ValueRange {
+  int64_t min = INT64_MAX;
+  int64_t max = INT64_MIN;
+};
+
+ValueRange FindValueRange(std::span<const int64_t> values) {
+  return RunVectorized([values]() LOCKSTEP_INLINE {
+    int64_t min_value = INT64_MAX;
+    int64_t max_value = INT64_MIN;
+    for (const int64_t value : values) {
+      min_value = std::min(min_value, value);
+      max_value = std::max(max_value, value);
+    }
+    return ValueRange{min_value, max_value};
+  });
 }
 
 // Decoded rows have no partition ids yet, so they get them only to locate an error.
@@ -40,9 +58,11 @@ std::shared_ptr<Column> EvaluateMilliseconds(const ColumnEvaluator& evaluate, co
   const ColumnPtr timestamps = EvaluateTimestamps(evaluate, rows, partition_id);
   const auto* elements = timestamps->data<Timestamp>();
   const uint8_t* nulls = timestamps->nulls();
-  for (size_t row = 0; row < rows.row_count; ++row) {
-    values[row] = nulls != nullptr && nulls[row] != 0 ? kMinWatermark : elements[row].millis;
-  }
+  RunVectorized([=, row_count = rows.row_count]() LOCKSTEP_INLINE {
+    for (size_t row = 0; row < row_count; ++row) {
+      values[row] = nulls != nullptr && nulls[row] != 0 ? kMinWatermark : elements[row].millis;
+    }
+  });
   return result;
 }
 
@@ -85,7 +105,7 @@ DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
     const int64_t partition_id = MakePartitionId(table_index_, chunk.partition_index);
     decoded.watermarks = EvaluateMilliseconds(evaluate_watermark_, result.rows, partition_id);
     if (result.rows.row_count > 0)
-      decoded.min_watermark = std::ranges::min(std::span(decoded.watermarks->data<int64_t>(), result.rows.row_count));
+      decoded.min_watermark = FindValueRange({decoded.watermarks->data<int64_t>(), result.rows.row_count}).min;
     if (evaluate_event_time_)
       decoded.event_times = EvaluateMilliseconds(evaluate_event_time_, result.rows, partition_id);
     decoded.rows = std::move(result.rows);
@@ -115,14 +135,13 @@ void TableDecoder::FindSegments(const RecordChunk& chunk, DecodedChunk& decoded)
   const std::span<const int64_t> positions = decoded.GetPositions();
   const int64_t* proposals = decoded.watermarks->data<int64_t>();
   decoded.offsets.resize(record_count);
+  if (has_timestamps) decoded.timestamps = chunk.append_timestamps;
   decoded.timestamps.resize(record_count);
   decoded.readable_timestamp = ClampToClock(chunk.readable_timestamp);
   decoded.has_producer_timestamps = chunk.has_producer_timestamps;
   std::ranges::transform(chunk.records, decoded.offsets.begin(), &Record::offset);
   int64_t* timestamps = decoded.timestamps.data();
-  if (has_timestamps) {
-    std::ranges::copy(chunk.append_timestamps, timestamps);
-  } else {
+  if (!has_timestamps) {
     int64_t watermark = kMinWatermark;
     for (size_t record = 0, row = 0; record < record_count; ++record) {
       timestamps[record] = watermark;
@@ -131,20 +150,21 @@ void TableDecoder::FindSegments(const RecordChunk& chunk, DecodedChunk& decoded)
       }
     }
   }
+  RunVectorized([=]() LOCKSTEP_INLINE {
+    for (int64_t& timestamp : std::span(timestamps, record_count)) timestamp = ClampToClock(timestamp);
+  });
   for (size_t record = 0, row = 0; record < record_count;) {
     const size_t record_begin = record;
-    int64_t max_timestamp = ClampToClock(timestamps[record]);
-    const int64_t tick_end = (FloorDivide(max_timestamp, options.tick_interval_ms) + 1) * options.tick_interval_ms;
-    for (; record < record_count; ++record) {
-      const int64_t timestamp = timestamps[record] = ClampToClock(timestamps[record]);
-      if (timestamp >= tick_end) break;
-      max_timestamp = std::max(max_timestamp, timestamp);
-    }
+    const int64_t tick_end = (FloorDivide(timestamps[record], options.tick_interval_ms) + 1) * options.tick_interval_ms;
+    record = std::find_if(timestamps + record, timestamps + record_count,
+                          [=](int64_t timestamp) { return timestamp >= tick_end; }) -
+             timestamps;
+    const int64_t max_timestamp = FindValueRange({timestamps + record_begin, timestamps + record}).max;
     const size_t row_end =
         std::ranges::upper_bound(positions.subspan(row), decoded.offsets[record - 1], {}, GetOffset) -
         positions.begin();
-    int64_t max_watermark = kMinWatermark;
-    for (; row < row_end; ++row) max_watermark = std::max(max_watermark, proposals[row]);
+    const int64_t max_watermark = std::max(FindValueRange({proposals + row, proposals + row_end}).max, kMinWatermark);
+    row = row_end;
     decoded.segments.push_back({record_begin, record, row_end, max_timestamp, max_watermark});
   }
   decoded.byte_size +=
