@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Edits the main job twice while it runs on a cluster, prints the pauses, and checks the output of its 40 sinks.
 
-The first edit adds a query. The second removes it with its sink, for which the job drains. A pause is the longest time
+The first edit adds a query, and replaces two by equivalent ones with other state. The second removes the added query
+with its sink, for which the job drains. A pause is the longest time
 between two commits that advance every sink's marker, less the checkpoint interval.
 Run it with PYTHONPATH=tools/servers.
 """
@@ -9,6 +10,7 @@ Run it with PYTHONPATH=tools/servers.
 import argparse
 import itertools
 import json
+import re
 import subprocess
 import tempfile
 import threading
@@ -82,10 +84,13 @@ def run_job(arguments: argparse.Namespace, directory: Path, servers: str, waterm
     write_kafka_job(directory, servers, f"'scan.watermark.idle-timeout' = '{arguments.idle_timeout_ms} ms'")
     sql = (directory / "kafka.sql").read_text()
 
+    replaced_sql = re.sub(r"(INSERT INTO bidder_count_(?:10s|1h)\nSELECT .*?)COUNT\(\*\)", r"\1COUNT(bid_id)", sql)
+
     def submit_job(text: str) -> None:
         (directory / "kafka.sql").write_text(text)
         options = ["--allow-changes", f"--checkpoint-interval={arguments.checkpoint_seconds}s"]
-        subprocess.run([binary, "submit", "kafka.sql", *options], cwd=directory, check=True, stdout=subprocess.DEVNULL)
+        report = subprocess.check_output([binary, "submit", "kafka.sql", *options], cwd=directory, text=True)
+        print(re.sub(r".* is (unchanged|running).*\n|:.*", "", report), end="", flush=True)
 
     options = f"--nodes={arguments.nodes} --parallelism={arguments.parallelism} --log-level={arguments.log_level}"
     stop_event = threading.Event()
@@ -99,7 +104,12 @@ def run_job(arguments: argparse.Namespace, directory: Path, servers: str, waterm
         commit_times = pool.submit(record_commits, job_url, watermarks, stop_event)
         clock_offset_ms = stream.compute_clock_offset_ms(time.time() + STARTUP_SECONDS)
         start_time = time.monotonic() + STARTUP_SECONDS
-        phases = {"without an edit": None, "of the first edit": sql + ADDED_QUERY, "of the second edit": sql, "": None}
+        phases = {
+            "without an edit": None,
+            "of the first edit": replaced_sql + ADDED_QUERY,
+            "of the second edit": replaced_sql,
+            "": None,
+        }
         phase_times = {}
         produce_command = stream.build_produce_command(binary, servers, arguments.compression, clock_offset_ms)
         try:

@@ -7,14 +7,15 @@
 #include "checkpoint/omitted_windows.h"
 #include "checkpoint/position_history.h"
 #include "checkpoint/query_records.h"
+#include "job_change/former_versions.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
 namespace {
 
-bool PrecedesRange(const proto::Manifest& entry, const proto::PlanIdentity& identity, const QueryRange& range) {
+bool PrecedesRange(const proto::Manifest& entry, const proto::Manifest& manifest, const QueryRange& range) {
   return range.min_event_time != kMinWatermark &&
-         std::ranges::all_of(identity.queries(range.query_index).source_indexes(), [&](int table_index) {
+         std::ranges::all_of(manifest.identity().queries(range.query_index).source_indexes(), [&](int table_index) {
            return FindMaxEventTime(entry, entry.spec(), table_index).value_or(kMinWatermark) < range.min_event_time;
          });
 }
@@ -49,8 +50,11 @@ bool FollowsOutlierOfRange(ObjectStore& store, const StoredJob& job, const Logic
 }
 
 // A change of the job may have renumbered the queries.
-bool FollowsRange(const proto::Manifest& entry, const proto::PlanIdentity& identity, const QueryRange& range) {
+bool FollowsRange(const proto::Manifest& entry, const proto::Manifest& manifest, const QueryRange& range) {
+  const proto::PlanIdentity& identity = manifest.identity();
   const int index = range.query_index;
+  if (const proto::FormerVersion* version = FindFormerVersion(manifest.spec(), index))
+    return entry.checkpoint_id() >= version->last_checkpoint_id();
   return range.max_watermark != kMaxWatermark && index < entry.identity().queries_size() &&
          entry.identity().queries(index).SerializeAsString() == identity.queries(index).SerializeAsString() &&
          GetSavedWatermark(entry, index) >= range.max_watermark;
@@ -65,15 +69,15 @@ ReplayRange FindReplayRange(ObjectStore& store, const StoredJob& job, const Logi
   const auto select_entry = [&](const std::string& key, const auto& is_eligible,
                                 std::optional<proto::Manifest>& selected) {
     proto::Manifest entry = ReadManifest(store, key);
-    const bool is_selected = std::ranges::all_of(
-        queries, [&](const QueryRange& range) { return is_eligible(entry, job.manifest.identity(), range); });
+    const bool is_selected =
+        std::ranges::all_of(queries, [&](const QueryRange& range) { return is_eligible(entry, job.manifest, range); });
     if (is_selected) selected = std::move(entry);
     return is_selected;
   };
   ReplayRange range;
   const auto first_key = std::ranges::partition_point(
       keys, [&](const std::string& key) { return select_entry(key, PrecedesRange, range.start); });
-  const auto precedes_outliers = [&](const proto::Manifest& entry, const proto::PlanIdentity& /*identity*/,
+  const auto precedes_outliers = [&](const proto::Manifest& entry, const proto::Manifest& /*manifest*/,
                                      const QueryRange& query) {
     return !FollowsOutlierOfRange(store, job, plan, entry, query);
   };

@@ -25,6 +25,7 @@
 #include "connectors/lost_input_error.h"
 #include "connectors/scan_scope.h"
 #include "connectors/sink_reader.h"
+#include "job_change/former_versions.h"
 #include "job_change/query_change.h"
 #include "plan/connector_traits.h"
 #include "plan/updating_results.h"
@@ -199,14 +200,20 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
           std::min(watermark, plan.connectors.sinks.at(index)->GetReader().ReadCompleteness(job.record.job_id()));
       table_indexes.insert(index);
     }
-    const bool is_changed = std::ranges::any_of(table_indexes, [&](int index) {
-      return std::ranges::count(job.manifest.spec().changed_sink_indexes(), index) != 0;
-    });
+    int64_t first_replayable_window = kMinWatermark;
+    for (const int index : table_indexes)
+      first_replayable_window =
+          std::max(first_replayable_window, FindFirstReplayableWindow(job.manifest.spec(), index));
+    const bool lacks_version = scope.min_window_start.value_or(kMinWatermark) < first_replayable_window;
+    const bool is_changed = lacks_version || std::ranges::any_of(table_indexes, [&](int index) {
+                              return std::ranges::count(job.manifest.spec().changed_sink_indexes(), index) != 0;
+                            });
     sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name,
                    .coverage = !watermark             ? SinkCoverage::kKeepsNoRows
                                : is_changed           ? SinkCoverage::kChangedQuery
                                : !scope.is_verifiable ? SinkCoverage::kNoWindowColumn
                                                       : SinkCoverage::kCompared};
+    if (lacks_version) sink.result.first_replayable_window = first_replayable_window;
     if (!sink.result.IsCompared()) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
     for (const int query_index : sink.query_indexes) {
@@ -322,6 +329,7 @@ struct ReplayPass {
   uint32_t scan_scope = 0;
   std::map<int, std::string> record_skips;  // See FindEffectiveSkips.
   bool stops_at_cut = false;                // Later input would replace rows.
+  uint64_t last_checkpoint_id = 0;          // Of a former version, which later records could fail.
 
   auto operator<=>(const ReplayPass& other) const = default;
 };
@@ -355,6 +363,8 @@ std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& 
                       FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
       pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope);
       pass.stops_at_cut = HasUpdatingResult(*plan.logical_plan.queries[query_index].root);
+      if (const proto::FormerVersion* version = FindFormerVersion(manifest.spec(), query_index))
+        pass.last_checkpoint_id = version->last_checkpoint_id();
       passes[pass][query_index] = table_index;
     }
   }
@@ -521,13 +531,21 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, 
   return "";
 }
 
+StoredJob ReadJobWithAllVersions(ObjectStore& store, const VerificationOptions& options) {
+  StoredJob job = ReadStoredJob(store, options.job_name);
+  job.manifest = InsertFormerVersions(std::move(job.manifest));
+  if (ListQueryIds(job.manifest.spec()) != options.query_ids)
+    throw JobError("job '{}' was edited during the verification; repeat the command", job.record.name());
+  return job;
+}
+
 }  // namespace
 
 Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
-  const StoredJob earlier_job = ReadStoredJob(store, options.job_name);
+  const StoredJob earlier_job = ReadJobWithAllVersions(store, options);
   std::map<int, SinkRows> sinks = ReadSinks(store, plan, earlier_job, options);
   // Output follows its checkpoint, so this one covers every row that was read.
-  const StoredJob job = MigratePositions(plan, ReadStoredJob(store, options.job_name));
+  const StoredJob job = MigratePositions(plan, ReadJobWithAllVersions(store, options));
   const std::vector<WatermarkOverride> overrides = ReadOverridesWithCut(store, job);
   const bool is_same_checkpoint = earlier_job.manifest.checkpoint_id() == job.manifest.checkpoint_id();
   const bool is_published = IsFullyPublished(earlier_job) && is_same_checkpoint;

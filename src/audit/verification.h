@@ -32,6 +32,7 @@ struct VerificationOptions {
   uint64_t sample_divisor = 1;
   bool trusts_overrides = true;     // Otherwise a sink with late records that depend on overrides is undecided.
   std::map<int, SinkScope> scopes;  // By a sink's table index. The default covers all rows.
+  std::vector<int> query_ids;       // Of the plan's queries, which include the former versions.
 
   SinkScope GetScope(int table_index) const {
     return scopes.contains(table_index) ? scopes.at(table_index) : SinkScope();
@@ -51,6 +52,8 @@ struct SinkVerification {
   int64_t unexpected_row_count = 0;  // Committed and not among the reference's rows.
   std::vector<DifferingRow> missing_examples;
   std::vector<DifferingRow> unexpected_examples;
+  std::optional<int64_t>
+      first_replayable_window;  // With kChangedQuery, if the windows from this start on are verifiable.
   std::vector<OutputGap> gaps;  // Their rows are not required.
   // The partition id and position of each late record with LateRecord::depends_on_override.
   std::set<std::pair<int64_t, int64_t>> override_dependent_records;

@@ -205,6 +205,12 @@ void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec) {
   }
 }
 
+const proto::PlanIdentity::Table& GetTable(const proto::PlanIdentity& identity, int table_index) {
+  const auto table = std::ranges::find(identity.tables(), table_index, &proto::PlanIdentity::Table::table_index);
+  LOCKSTEP_CHECK(table != identity.tables().end(), "the job does not use table {}", table_index);
+  return *table;
+}
+
 const proto::PlanIdentity::Table* FindSameTable(const proto::PlanIdentity& identity,
                                                 const proto::PlanIdentity::Table& table) {
   const auto found =

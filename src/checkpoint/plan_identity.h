@@ -21,6 +21,8 @@ void AddStateName(const StateName& name, proto::JobSpec& spec);
 // Replaces the state names and query outlines of `spec` with those of `plan`.
 void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec);
 
+const proto::PlanIdentity::Table& GetTable(const proto::PlanIdentity& identity, int table_index);
+
 // Returns the table of `identity` that has the id and the location of `table`, or nullptr.
 const proto::PlanIdentity::Table* FindSameTable(const proto::PlanIdentity& identity,
                                                 const proto::PlanIdentity::Table& table);

@@ -10,6 +10,12 @@ proto::QueryRecord CreateQueryRecord(proto::JobSpec& spec) {
   return record;
 }
 
+std::vector<QueryId> ListQueryIds(const proto::JobSpec& spec) {
+  std::vector<QueryId> ids;
+  for (const proto::QueryRecord& record : spec.queries()) ids.push_back(record.id());
+  return ids;
+}
+
 QueryStart DecodeQueryStart(const proto::QueryRecord& record) {
   QueryStart start{
       .checkpoint_id = record.start_checkpoint_id(),
@@ -18,6 +24,7 @@ QueryStart DecodeQueryStart(const proto::QueryRecord& record) {
       .hoisted_conditions = {record.hoisted_conditions().window_mask(), record.hoisted_conditions().key_mask()}};
   for (const proto::OmittedWindows& range : record.omitted_windows())
     start.omitted_windows.push_back({range.min_window_end(), range.until_window_start()});
+  if (record.has_version_end()) start.until_window_start = record.version_end().until_window_start();
   return start;
 }
 

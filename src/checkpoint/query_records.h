@@ -15,6 +15,8 @@ using QueryId = int;
 // Returns the record of a query that has the next id of `spec` and is as old as the job.
 proto::QueryRecord CreateQueryRecord(proto::JobSpec& spec);
 
+std::vector<QueryId> ListQueryIds(const proto::JobSpec& spec);
+
 QueryStart DecodeQueryStart(const proto::QueryRecord& record);
 
 // Both return kMinWatermark for a query that was added after the checkpoint. The second is for the manifest's own one.

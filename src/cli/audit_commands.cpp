@@ -6,6 +6,7 @@
 #include "audit/audit_report.h"
 #include "audit/override_export.h"
 #include "audit/verification.h"
+#include "checkpoint/query_records.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
 #include "cli/flink_output.h"
@@ -14,6 +15,7 @@
 #include "cli/stored_job_options.h"
 #include "cli/text_table.h"
 #include "connectors/sink_reader.h"
+#include "job_change/former_versions.h"
 #include "shadow/verification_scope.h"
 
 namespace lockstep {
@@ -84,7 +86,8 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const RowSelection selection{ParseLocalTime("--from", arguments.from), ParseLocalTime("--until", arguments.until),
                                arguments.sample_divisor};
-  PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, ReadStoredJob(*store, arguments.job_name));
+  const StoredJob job = ReadStoredJob(*store, arguments.job_name);
+  PhysicalPlan plan = InsertFormerVersions(PlanStoredJob(arguments.job_path, store, job), job.manifest);
   VerificationOptions options{arguments.job_name,
                               arguments.queries.SelectFrom(plan.logical_plan),
                               arguments.queries.thread_count,
@@ -94,6 +97,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, plan.connectors, options.query_indexes)) {
     options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
   }
+  options.query_ids = ListQueryIds(InsertFormerVersions(job.manifest).spec());
   if (arguments.selects_keyed_sinks) {
     std::erase_if(options.query_indexes, [&](int index) {
       return options.GetScope(plan.logical_plan.queries[index].sink->table_index).scan_filters.empty();
@@ -101,7 +105,9 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   }
   const Verification verification = VerifyJob(*store, plan, options);
   const bool has_undecided_sink = std::ranges::any_of(verification.sinks, &SinkVerification::IsUndecided);
-  if (std::ranges::none_of(verification.sinks, &SinkVerification::IsCompared) && !has_undecided_sink) {
+  if (std::ranges::none_of(verification.sinks, &SinkVerification::IsCompared) && !has_undecided_sink &&
+      std::ranges::none_of(verification.sinks,
+                           [](const auto& sink) { return sink.first_replayable_window.has_value(); })) {
     throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries{}",
                     selection.from || selection.until ? ", or has no window column" : "");
   }
@@ -116,6 +122,10 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     if (sink.IsCompared() && sink.CountOverrideDependentRows() != 0) {
       fmt::print("{}: {} late records depend on overrides, whose timing cannot be recomputed\n", sink.sink_name,
                  sink.CountOverrideDependentRows());
+    }
+    if (sink.first_replayable_window) {
+      fmt::print("{}: an earlier version cannot be replayed; --from '{}' selects the later windows\n", sink.sink_name,
+                 FormatWatermark(*sink.first_replayable_window));
     }
     PrintGaps(sink);
   }

@@ -28,6 +28,10 @@ void JobArguments::AddTo(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--allow-changes", allows_changes,
                    "Resume with added, changed or removed queries; the others keep their state");
+  command
+      .add_option("--open-windows", open_windows,
+                  "What a replaced query does with its open windows (default: finish if the job runs on a cluster)")
+      ->check(CLI::IsMember({"finish", "discard"}));
   command.add_flag("--dry-run", is_dry_run,
                    "Print what --allow-changes would keep, discard and emit, and start nothing");
   command
@@ -58,6 +62,8 @@ proto::JobSpec JobArguments::CreateSpec() const {
   spec.set_checkpoint_interval_ms(interval_ms);
   spec.set_batch_size(batch_size);
   spec.set_allows_changes(allows_changes);
+  if (!open_windows.empty())
+    spec.set_open_windows(open_windows == "finish" ? proto::JobSpec::FINISH : proto::JobSpec::DISCARD);
   const std::filesystem::path directory = ParseDirectoryLocation(savepoint_location).value_or("");
   spec.set_savepoint_location(directory.empty() ? savepoint_location : std::filesystem::absolute(directory).string());
   spec.set_trusts_store(trusts_store);

@@ -20,6 +20,7 @@ struct JobArguments {
   std::string operators = "native";
   uint64_t batch_size = 0;
   bool allows_changes = false;
+  std::string open_windows;  // Empty for the default.
   bool is_dry_run = false;
   std::string savepoint_location;
   std::string predecessor_store;

@@ -15,6 +15,7 @@
 #include "cli/query_selection.h"
 #include "cli/stored_job_options.h"
 #include "connectors/lost_input_error.h"
+#include "job_change/former_versions.h"
 #include "reference/driver/output_writer.h"
 #include "reference/driver/override_text.h"
 #include "reference/driver/reference_engine.h"
@@ -129,7 +130,9 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
                                            std::function<void()>& check_input) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
-  PhysicalPlan plan = PlanStoredJob(arguments.job_path, store, stored_job);
+  PhysicalPlan plan = InsertFormerVersions(PlanStoredJob(arguments.job_path, store, stored_job), stored_job.manifest);
+  stored_job.manifest = InsertFormerVersions(std::move(stored_job.manifest));
+  options.query_indexes = arguments.queries.SelectFrom(plan.logical_plan);
   stored_job = MigratePositions(plan, std::move(stored_job));
   options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());

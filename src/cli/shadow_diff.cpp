@@ -127,6 +127,7 @@ class ShadowDiff {
       const StoredJob stored_job = ReadStoredJob(*store_, options.job_name);
       const PhysicalPlan stored_plan = PlanStoredJob(job_path, store_, stored_job);
       job_.plan = stored_plan.compiled_plan;
+      std::erase_if(job_.plan.queries, [](const Query& query) { return query.outgoing_id.has_value(); });
       job_.connectors = stored_plan.connectors;
       job_id_ = stored_job.record.job_id();
     }

@@ -69,13 +69,30 @@ std::string FormatAttemptText(const Json& attempt) {
   return text;
 }
 
+std::string FormatSwitchText(const Json& queries) {
+  std::string text;
+  for (const Json& query : queries) {
+    if (!query.contains("outgoing")) continue;
+    text += fmt::format("  switch in '{}': the outgoing version finishes the windows that start before {}",
+                        FormatText(query["sink"]), FormatTime(query["outgoing"]["switch_time"]));
+    const int64_t final_watermark = query["outgoing"]["final_watermark"];
+    if (const Json watermark = query.value("watermark", Json()); !watermark.is_null()) {
+      const int64_t remaining_ms = final_watermark - std::min(watermark.get<int64_t>(), final_watermark);
+      text += fmt::format("; {:.0f} s of event time remain", static_cast<double>(remaining_ms) / 1e3);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
 std::string FormatQueriesText(const Json& queries) {
   std::vector<TextRow> rows = {{"SINK", "MODE", "ROWS", "LATE", "STATE", "CPU-S", "WATERMARK", "COMPLETE THROUGH"}};
   for (const Json& query : queries) {
     rows.push_back(
-        {FormatText(query["sink"]), query["mode"], query["output_rows"].dump(), query["late_rows"].dump(),
-         FormatBytes(query.value("state_bytes", Json())), fmt::format("{:.1f}", query.value("busy_seconds", 0.0)),
-         FormatTime(query.value("watermark", Json())), FormatTime(query.value("complete_watermark", Json()))});
+        {FormatText(query["sink"]) + (query.contains("outgoing") ? " (outgoing)" : ""), query["mode"],
+         query["output_rows"].dump(), query["late_rows"].dump(), FormatBytes(query.value("state_bytes", Json())),
+         fmt::format("{:.1f}", query.value("busy_seconds", 0.0)), FormatTime(query.value("watermark", Json())),
+         FormatTime(query.value("complete_watermark", Json()))});
   }
   return FormatTable(rows);
 }
@@ -149,7 +166,7 @@ std::string FormatJobText(const Json& job) {
   } else if (job["state"] != "finished" && !job.value("unread_records", Json()).is_null()) {
     text += fmt::format("  now: unread {} records\n", job["unread_records"].dump());
   }
-  return text + "\n" + FormatQueriesText(job["queries"]);
+  return text + FormatSwitchText(job["queries"]) + "\n" + FormatQueriesText(job["queries"]);
 }
 
 std::string FormatClusterText(const Json& cluster) {

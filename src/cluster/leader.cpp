@@ -25,6 +25,9 @@ constexpr Duration kMinUpgradeDelay = std::chrono::seconds(5);
 // Beyond this many joining nodes, further ones join through them.
 constexpr size_t kMaxDirectJoinCount = 8;
 constexpr int kMaxJoinContactCount = 32;
+// Each removal restarts the job's attempt, and a failed one may have drained it.
+constexpr Duration kVersionRemovalInterval = std::chrono::seconds(5);
+constexpr Duration kFailedVersionRemovalInterval = std::chrono::minutes(2);
 constexpr int kMaxLoadingJobCount = 4;  // Each holds a plan in memory.
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
@@ -226,6 +229,7 @@ void Leader::HandleTick() {
   if (planned_change_) planned_change_->HandleTick();
   // An edit that is refused erases its entry.
   for (auto edit = live_edits_.begin(); edit != live_edits_.end();) (edit++)->second.HandleTick();
+  RemoveFinishedVersions();
   recovery_tick_count_ = std::max(recovery_tick_count_ - 1, 0);
   const bool is_recovering = recovery_tick_count_ > 0 &&
                              std::ranges::any_of(jobs_, [](const auto& item) { return item.second->IsRecovering(); });
@@ -332,6 +336,9 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_ac
   const auto refuse_job = [&](std::string_view reason) {
     on_failure(DescribeFailure(std::make_exception_ptr(PlanError("job '{}' is {}", name, reason))));
   };
+  if (const auto edit = live_edits_.find(name); edit != live_edits_.end() && edit->second.IsVersionRemoval())
+    edit->second.RefuseEdit(DescribeFailure(std::make_exception_ptr(TransientError("a submission takes precedence"))));
+  next_version_removal_times_.erase(name);
   if (live_edits_.contains(name)) return refuse_job("being edited; repeat the command once that edit has ended");
   const bool is_active = existing != jobs_.end() && !existing->second->has_ended();
   if (is_active && spec.allows_changes()) return StartLiveEdit(spec, on_accepted, on_failure);
@@ -387,6 +394,23 @@ void Leader::StartLiveEdit(const proto::JobSpec& spec, const AdmissionHandler& o
   };
   live_edits_.try_emplace(spec.name(), context_, log_, *jobs_.at(spec.name()), spec,
                           LiveEdit::Callbacks{on_admitted, on_refused});
+}
+
+void Leader::RemoveFinishedVersions() {
+  const Duration now = context_.environment.GetMonotonicTime();
+  for (const auto& [name, job] : jobs_) {
+    if (!job->HasFinishedVersion() || live_edits_.contains(name) || now < next_version_removal_times_[name]) continue;
+    next_version_removal_times_[name] = now + kVersionRemovalInterval;
+    spdlog::info("job '{}': removing the query versions that have finished their windows", name);
+    proto::JobSpec spec;
+    spec.set_name(name);
+    StartLiveEdit(
+        spec, [](const Admission&) {},
+        [this, name, now](const proto::Failure& failure) {
+          spdlog::warn("job '{}' keeps its finished query versions for now: {}", name, failure.message());
+          next_version_removal_times_[name] = now + kFailedVersionRemovalInterval;
+        });
+  }
 }
 
 void Leader::StartSubmittedJob(const proto::JobRecord& record, const SinkDestinations& kept_claims) {

@@ -90,6 +90,7 @@ class Leader {
   void AddCoordinator(const std::string& name);
   void RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
   void StartLiveEdit(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
+  void RemoveFinishedVersions();
   void StartSubmittedJob(const proto::JobRecord& record, const SinkDestinations& kept_claims = {});
   void AddJoinContacts();
   bool HasExcludedParent(uint64_t node_id) const;  // In the control tree of `view_`.
@@ -111,6 +112,7 @@ class Leader {
   std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.
   std::map<std::string, JobMonitor> monitors_;                   // By job name.
   std::map<std::string, LiveEdit> live_edits_;                   // By job name.
+  std::map<std::string, Duration> next_version_removal_times_;   // By job name.
   std::optional<PlannedChange> planned_change_;
   std::optional<NodeCountRecommender> recommender_;  // For `view_`.
   std::vector<proto::NodeLoad> node_loads_;          // By index in `view_`, or empty.

@@ -3,12 +3,15 @@
 #include <set>
 
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/cluster_log.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_plan.h"
 #include "job_change/due_results.h"
 #include "job_change/job_change.h"
 #include "job_change/ordered_results.h"
 #include "job_change/plan_continuation.h"
 #include "job_change/sink_change.h"
+#include "job_change/version_switch.h"
 #include "replay/input_checks.h"
 
 namespace lockstep {
@@ -31,11 +34,9 @@ void VerifyQueryIds(const JobEdit& edit) {
   }
 }
 
-}  // namespace
-
-JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
-                       proto::JobSpec spec, const PhysicalPlan& submitted_plan, bool assumes_clean_stop) {
-  PhysicalPlan plan = DefineJob(submitted_plan, manifest, spec);
+// `spec` has the stored form of `plan`.
+JobEdit ApplyPlan(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest, proto::JobSpec spec,
+                  PhysicalPlan plan, bool assumes_clean_stop) {
   const AuditReader read_audit = [&](const auto& consume) {
     ReadAuditTrail(store, record.job_id(), manifest, consume);
   };
@@ -45,6 +46,7 @@ JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto
                                             has_failed, read_audit, manifest);
   CheckNewSinkInputs(plan, manifest);
   PinInputStarts(plan.logical_plan, plan.connectors, manifest);
+  PinReplayStarts(plan.logical_plan, plan.connectors, manifest);
   CheckMovedCutover(plan.logical_plan, plan.connectors, manifest, saved_boundary);
   if (!assumes_clean_stop) {
     ProtectDueResults(store, plan, has_failed, manifest, changes);
@@ -52,6 +54,66 @@ JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto
   }
   JobEdit edit{std::move(plan), std::move(manifest), std::move(changes)};
   VerifyQueryIds(edit);
+  return edit;
+}
+
+OpenWindows ResolveOpenWindows(const proto::JobRecord& record, const proto::JobSpec& spec) {
+  // Only a cluster stores the SQL. A savepoint or a predecessor has the record of another job.
+  const bool is_live_edit =
+      IsJobActive(record) && !spec.sql().empty() && spec.savepoint_location().empty() && !spec.has_predecessor();
+  return is_live_edit && spec.open_windows() == proto::JobSpec::DEFAULT ? proto::JobSpec::FINISH : spec.open_windows();
+}
+
+void CheckWindowsAreFinished(const ChangeReport& changes) {
+  for (const QueryChange& change : changes) {
+    if (change.effect != "replaced" || !change.discarded_state_watermark) continue;
+    throw PlanError(
+        "the replaced query of '{}' cannot finish its open windows. That needs fixed windows with a common boundary, "
+        "the fields that it reads, and a sink with the same key and no renamed column; see docs/changing-jobs.md. Give "
+        "the new query a new sink, or accept a gap with --open-windows discard",
+        change.sink_name);
+  }
+}
+
+}  // namespace
+
+JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
+                       proto::JobSpec spec, const PhysicalPlan& submitted_plan, bool assumes_clean_stop) {
+  PhysicalPlan plan = DefineJob(submitted_plan, manifest, ResolveOpenWindows(record, spec), spec);
+  JobEdit edit = ApplyPlan(store, record, std::move(manifest), spec, std::move(plan), assumes_clean_stop);
+  if (spec.open_windows() == proto::JobSpec::FINISH) CheckWindowsAreFinished(edit.changes);
+  return edit;
+}
+
+JobEdit ComputeVersionRemoval(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
+                              const PhysicalPlan& running_plan) {
+  if (manifest.has_before_change()) throw TransientError("the job's last edit is not final");
+  LogicalPlan logical_plan = running_plan.compiled_plan;
+  logical_plan.queries.clear();
+  std::map<int, TablePtr> scanned_tables;
+  for (int index = 0; const Query& query : running_plan.compiled_plan.queries) {
+    const proto::QueryRecord& query_record = manifest.spec().queries(index);
+    if (IsFinishedVersion(manifest, index++)) continue;
+    Query& kept_query = logical_plan.queries.emplace_back(query);
+    if (query_record.has_version_end()) kept_query.outgoing_id = query_record.id();
+    scanned_tables.merge(ListScannedTables(*query.root));
+  }
+  JobConnectors connectors = running_plan.connectors;
+  std::erase_if(connectors.sources, [&](const auto& entry) { return !scanned_tables.contains(entry.first); });
+  proto::JobSpec spec = manifest.spec();
+  spec.set_allows_changes(true);
+  StorePlan(logical_plan, spec);
+  PlannerOptions options = running_plan.options;
+  options.query_starts.clear();
+  options.state_names.clear();
+  options.first_chained_start_id = 0;
+  JobEdit edit = ApplyPlan(store, record, std::move(manifest), std::move(spec),
+                           CreatePhysicalPlan(std::move(logical_plan), std::move(connectors), options),
+                           /*assumes_clean_stop=*/false);
+  for (const QueryChange& change : edit.changes) {
+    LOCKSTEP_CHECK(change.effect == "unchanged", "without the finished versions, the query of '{}' is {}",
+                   change.sink_name, change.effect);
+  }
   return edit;
 }
 

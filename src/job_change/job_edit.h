@@ -21,4 +21,9 @@ struct JobEdit {
 JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
                        proto::JobSpec spec, const PhysicalPlan& submitted_plan, bool assumes_clean_stop = false);
 
+// Returns the edit that only takes the finished versions (version_switch.h) out of the job's `running_plan`. Otherwise
+// as above.
+JobEdit ComputeVersionRemoval(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
+                              const PhysicalPlan& running_plan);
+
 }  // namespace lockstep

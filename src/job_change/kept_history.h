@@ -3,15 +3,26 @@
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
 
-// A query over a deduplication, OVER aggregate or join cannot join a running job. It can still replace a failed query
-// whose such operators it keeps, because only its window aggregates then start anew.
+// Any result of a *history operator*, which is a deduplication, an OVER aggregate or a join without a window, can
+// depend on earlier rows. A new query with windows over such operators takes their saved state if the job has it.
+// Otherwise it starts them empty, and waits until the rows that they have missed no longer matter.
 namespace lockstep {
 
-// Whether the manifest's checkpoint has all states of the query with `index`, except those of window aggregates, if it
-// takes the start of the saved query with `saved_index`.
-bool KeepsHistory(const PhysicalPlan& plan, int index, const proto::Manifest& manifest, int saved_index);
+struct QueryHistory {
+  // For FindFirstCompleteWindowStart: the query with a union for each history operator, unless they need its whole
+  // input.
+  Query new_part;
+  std::optional<uint64_t> kept_start_id;  // Of the saved query whose state they take.
+  std::vector<std::string> shared_keys;   // Of that state, unless the query repairs a failed one.
+  int64_t duration_ms = 0;                // See QueryRecord.history_duration_ms.
+};
 
-// Returns `root` with a union for each of those operators, as an argument for FindFirstCompleteWindowStart.
-LogicalNodePtr RemoveHistory(const LogicalNodePtr& root);
+// Decides how the history operators of the new query with `index` start. `current` is the identity of `plan`, and
+// `saved_indexes` are those of its StateAdoption.
+QueryHistory FindQueryHistory(const PhysicalPlan& plan, const proto::PlanIdentity& current, int index,
+                              const proto::Manifest& manifest, const std::vector<int>& saved_indexes, bool has_failed);
+
+// Throws PlanError unless the query has the shared states in `plan`, which has the starts and names of the edited job.
+void CheckHistoryIsShared(const PhysicalPlan& plan, int index, const QueryHistory& history);
 
 }  // namespace lockstep

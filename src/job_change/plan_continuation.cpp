@@ -50,9 +50,12 @@ void KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
 }
 
 PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Manifest& saved,
-                             const std::filesystem::path& working_directory) {
+                             const std::filesystem::path& working_directory, OpenWindows open_windows) {
   const LogicalPlan& submitted = submitted_plan.compiled_plan;
   proto::PlanIdentity identity = saved.identity();
+  for (const proto::QueryRecord& record : saved.spec().queries()) {
+    if (record.has_version_end()) identity.mutable_queries()->RemoveLast();
+  }
   const LogicalPlan stored_plan =
       saved.spec().plan().empty() ? ReconstructTables(saved.spec(), submitted, identity) : ReadStoredPlan(saved.spec());
   const std::vector<TableAssignment> assignments =
@@ -63,23 +66,35 @@ PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Ma
   JobConnectors connectors = assignments == ListTableAssignments(submitted)
                                  ? submitted_plan.connectors
                                  : ContinueConnectors(submitted_plan, plan, working_directory);
+  PhysicalPlan sql_plan = CreatePhysicalPlan(plan, connectors, submitted_plan.options);
+  const std::vector<Query> outgoing_versions = ListOutgoingVersions(sql_plan, saved, open_windows);
+  if (outgoing_versions.empty()) return sql_plan;
+  std::ranges::copy(outgoing_versions, std::back_inserter(plan.queries));
+  const auto reads_other_table = [&](const Query& query) {
+    return std::ranges::any_of(ListScannedTables(*query.root),
+                               [&](const auto& entry) { return !connectors.sources.contains(entry.first); });
+  };
+  if (std::ranges::any_of(outgoing_versions, reads_other_table))
+    connectors = ContinueConnectors(submitted_plan, plan, working_directory);
   return CreatePhysicalPlan(std::move(plan), std::move(connectors), submitted_plan.options);
 }
 
 }  // namespace
 
 PhysicalPlan ContinueStoredPlan(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest,
-                                const std::filesystem::path& working_directory) {
+                                const std::filesystem::path& working_directory, OpenWindows open_windows) {
   if (manifest.checkpoint_id() == 0) return submitted_plan;
-  PhysicalPlan plan = ContinueVersion(submitted_plan, manifest, working_directory);
+  PhysicalPlan plan = ContinueVersion(submitted_plan, manifest, working_directory, open_windows);
   // Until an edit is final, another one starts from the job before it.
-  if (manifest.has_before_change() && FindDifference(manifest.identity(), ComputePlanIdentity(plan)))
-    return ContinueVersion(submitted_plan, manifest.before_change(), working_directory);
-  return plan;
+  if (!manifest.has_before_change() || !FindDifference(manifest.identity(), ComputePlanIdentity(plan))) return plan;
+  proto::Manifest before_change = manifest.before_change();
+  before_change.set_checkpoint_id(manifest.checkpoint_id());
+  return ContinueVersion(submitted_plan, before_change, working_directory, open_windows);
 }
 
-PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, proto::JobSpec& spec) {
-  PhysicalPlan plan = ContinueStoredPlan(submitted_plan, manifest, spec.working_directory());
+PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, OpenWindows open_windows,
+                       proto::JobSpec& spec) {
+  PhysicalPlan plan = ContinueStoredPlan(submitted_plan, manifest, spec.working_directory(), open_windows);
   proto::PlanIdentity saved = manifest.identity();
   saved.mutable_queries()->MergeFrom(manifest.before_change().identity().queries());
   if (!submitted_plan.replayed_overrides) CheckSourceOrder(plan.compiled_plan, saved);  // Overrides can set the order.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "job_change/version_switch.h"
 #include "physical/physical_plan.h"
 
 // A submitted plan is what the SQL compiles to as a new job. These functions make it that of a job with a checkpoint.
@@ -11,11 +12,14 @@ namespace lockstep {
 
 // Returns `submitted_plan` with the table ids of the manifest's job, and with the stored plan of each query and table
 // whose text is unchanged. A change of the planner therefore reaches only new and edited queries.
+// It has the outgoing versions that ListOutgoingVersions returns for `open_windows`.
 PhysicalPlan ContinueStoredPlan(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest,
-                                const std::filesystem::path& working_directory);
+                                const std::filesystem::path& working_directory,
+                                OpenWindows open_windows = proto::JobSpec::DEFAULT);
 
 // The same for an admission, which also stores the result in `spec`. Throws PlanError.
-PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, proto::JobSpec& spec);
+PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, OpenWindows open_windows,
+                       proto::JobSpec& spec);
 
 // In these two, `plan` continues `submitted_plan`. Its connectors get the replayed partitions of that plan.
 JobConnectors ContinueConnectors(const PhysicalPlan& submitted_plan, const LogicalPlan& plan,

@@ -13,15 +13,18 @@
 #include "checkpoint/sink_destinations.h"
 #include "connectors/gap_acknowledgement.h"
 #include "job_change/event_time_change.h"
+#include "job_change/former_versions.h"
 #include "job_change/kept_history.h"
+#include "job_change/query_matching.h"
 #include "job_change/sink_change.h"
 #include "job_change/state_adoption.h"
+#include "job_change/switch_time.h"
 #include "job_change/time_zone_change.h"
 #include "job_change/updated_tables.h"
+#include "job_change/version_switch.h"
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/query_nodes.h"
-#include "plan/connector_traits.h"
 #include "plan/fingerprint.h"
 #include "plan/table_replacement.h"
 #include "types/timestamp_text.h"
@@ -30,33 +33,6 @@ namespace lockstep {
 namespace {
 
 using Identity = proto::PlanIdentity;
-
-// Returns the index of the saved query whose state each current query keeps, or kNewQuery. Equal queries match first.
-std::vector<int> MatchQueries(const Identity& saved, const Identity& current) {
-  std::vector<int> saved_indexes(current.queries_size(), kNewQuery);
-  for (const bool must_be_equal : {true, false}) {
-    for (int saved_index = 0; saved_index < saved.queries_size(); ++saved_index) {
-      if (std::ranges::count(saved_indexes, saved_index) != 0) continue;
-      const Identity::Query& saved_query = saved.queries(saved_index);
-      for (int index = 0; index < current.queries_size(); ++index) {
-        const Identity::Query& query = current.queries(index);
-        if (saved_indexes[index] == kNewQuery && query.state_fingerprint() == saved_query.state_fingerprint() &&
-            query.sink_index() == saved_query.sink_index() &&
-            (!must_be_equal || query.fingerprint() == saved_query.fingerprint())) {
-          saved_indexes[index] = saved_index;
-          break;
-        }
-      }
-    }
-  }
-  return saved_indexes;
-}
-
-const Identity::Table& GetTable(const Identity& identity, int table_index) {
-  const auto table = std::ranges::find(identity.tables(), table_index, &Identity::Table::table_index);
-  LOCKSTEP_CHECK(table != identity.tables().end(), "the job does not use table {}", table_index);
-  return *table;
-}
 
 std::string FormatTime(int64_t millis) {
   std::string text;
@@ -101,7 +77,7 @@ class QueryChanges {
         manifest_(manifest),
         saved_(manifest.identity()),
         current_(ComputePlanIdentity(plan)),
-        adoption_(AdoptStates(plan, manifest, saved_progress, has_failed, MatchQueries(saved_, current_))),
+        adoption_(MatchSavedQueries(plan, current_, manifest, saved_progress, has_failed)),
         saved_indexes_(adoption_.saved_indexes) {}
 
   ChangeReport Apply() {
@@ -112,31 +88,40 @@ class QueryChanges {
     std::vector<const Identity::Query*> removed_queries;
     for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
       const Identity::Query& query = saved_.queries(saved_index);
-      const bool is_removed = std::ranges::count(saved_indexes_, saved_index) == 0;
+      const bool is_removed = IsRemoved(saved_index);
+      if (is_removed && IsCancelledVersion(plan_.logical_plan, manifest_, saved_indexes_, saved_index)) continue;
       // For its earlier destination, a query whose sink has moved is removed too.
       if (is_removed || !KeepsDestination(query)) RecordRemovedQuery(saved_index);
-      if (is_removed) removed_queries.push_back(&query);
+      if (is_removed && !IsFinishedVersion(manifest_, saved_index)) removed_queries.push_back(&query);
     }
     EraseIf(*spec_.mutable_output_gaps(),
             [&](const proto::OutputGap& gap) { return HasNewDestination(gap.sink_index()); });
 
+    for (int index = 0; index < current_.queries_size(); ++index) {
+      if (saved_indexes_[index] == kNewQuery)
+        histories_.emplace(index, FindQueryHistory(plan_, current_, index, manifest_, saved_indexes_, has_failed_));
+    }
     ChangeReport report;
     for (int index = 0; index < current_.queries_size(); ++index) {
+      RecordVersionEnd(index);
       report.push_back(saved_indexes_[index] == kNewQuery ? StartQuery(index, removed_queries) : KeepQuery(index));
       report.back().query_id = spec_.queries(index).id();
+      if (plan_.logical_plan.queries[index].outgoing_id) report.pop_back();
     }
     for (const Identity::Query* query : removed_queries)
       report.push_back({query->sink_name(), "removed", DescribeRemoval(*query), FindStateWatermark(*query),
                         GetSavedRecord(GetSavedIndex(*query)).id()});
     ReportGaps(report);
+    UpdateFormerVersions(manifest_, plan_, current_, spec_);
     RecordStartCut();
     for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
-      if (std::ranges::count(saved_indexes_, saved_index) == 0) RemoveQueryFromCheckpoints(saved_index);
+      if (IsRemoved(saved_index)) RemoveQueryFromCheckpoints(saved_index);
     }
 
     const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec_));
     for (int index = 0; index < current_.queries_size(); ++index) {
-      if (saved_indexes_[index] != kNewQuery) CheckStateIsSaved(plan, index, manifest_);
+      saved_indexes_[index] != kNewQuery ? CheckStateIsSaved(plan, index, manifest_)
+                                         : CheckHistoryIsShared(plan, index, histories_.at(index));
     }
     RecordStateNames(plan, spec_);
     return report;
@@ -251,8 +236,7 @@ class QueryChanges {
   }
 
   bool HasDestination(int sink_index, int saved_sink_index, uint64_t location_hash) const {
-    return IsSameLocation(spec_, location_hash, GetTable(current_, sink_index).location_hash()) &&
-           (GetConnectorTraits(*plan_.logical_plan.tables[sink_index]).has_location || saved_sink_index == sink_index);
+    return lockstep::HasDestination(plan_, current_, spec_, sink_index, saved_sink_index, location_hash);
   }
 
   bool HasDestinationOf(int sink_index, const proto::RemovedQuery& query) const {
@@ -277,24 +261,27 @@ class QueryChanges {
 
   void RecordRemovedQuery(int saved_index) {
     const Identity::Query& query = saved_.queries(saved_index);
-    MarkSinkChanged(query.sink_index());
     proto::RemovedQuery& removed = *spec_.add_removed_queries();
     removed.set_sink_index(query.sink_index());
     removed.set_sink_location_hash(GetTable(saved_, query.sink_index()).location_hash());
     removed.set_complete_watermark(GetSavedWatermark(manifest_, saved_index));
-    removed.set_max_watermark(removed.complete_watermark());
-    for (const proto::PartitionProgress& progress : manifest_.progress()) {
-      if (std::ranges::count(query.source_indexes(), progress.table_index()) == 0) continue;
-      removed.set_max_watermark(std::max(removed.max_watermark(), progress.watermark()));
-    }
+    removed.set_max_watermark(FindMaxQueryWatermark(manifest_, manifest_.progress(), saved_index));
     // Unordered positions have no watermark, so such rows may have any event time.
     if (HasEmittedAfterOrderedPositions(query)) removed.set_max_watermark(kMaxWatermark);
+    if (IsFinishedVersion(manifest_, saved_index) && KeepsDestination(query)) return;
+    MarkSinkChanged(query.sink_index());
+    const proto::QueryRecord& record = GetSavedRecord(saved_index);
+    const bool keeps_next_version =
+        record.has_version_end() && std::ranges::any_of(saved_indexes_, [&](int other) {
+          return other != kNewQuery && saved_.queries(other).sink_index() == query.sink_index();
+        });
+    const int64_t gap_end = keeps_next_version ? record.version_end().until_window_start() : FindLocalTimeBound(query);
     // The discarded state can have trailing rows.
     const int64_t gap_start =
         std::min(removed.complete_watermark(), GetMarkerLimit(*manifest_.pending().rbegin(), query.sink_index()));
     for (const auto& [table_index, sink] : plan_.connectors.sinks) {
       if (!HasDestinationOf(table_index, removed)) continue;
-      if (query.is_stateful()) RecordGap(table_index, gap_start, FindLocalTimeBound(query));
+      if (query.is_stateful()) RecordGap(table_index, gap_start, gap_end);
       if (KeepsDestination(query)) continue;
       // The tables that remain in the destination take over the gaps of the one that leaves.
       for (const OutputGap& gap : ListOutputGaps(manifest_.spec(), {query.sink_index()})) {
@@ -313,15 +300,49 @@ class QueryChanges {
     return query.is_stateful() ? std::optional(GetSavedWatermark(manifest_, GetSavedIndex(query))) : std::nullopt;
   }
 
-  // Returns the start checkpoint of `replaced` if the query with `index` keeps its history (job_change/kept_history.h).
-  std::optional<uint64_t> FindKeptStart(int index, const Identity::Query& replaced) const {
-    const int saved_index = GetSavedIndex(replaced);
-    if (!has_failed_ || CanJoinRunningJob(*plan_.logical_plan.queries[index].root) ||
-        !std::ranges::equal(current_.queries(index).source_indexes(), replaced.source_indexes()) ||
-        !KeepsHistory(plan_, index, manifest_, saved_index)) {
-      return std::nullopt;
+  bool IsRemoved(int saved_index) const { return std::ranges::count(saved_indexes_, saved_index) == 0; }
+
+  // Whether this edit makes the query with `index` an outgoing version.
+  bool StartsSwitch(int index) const {
+    return plan_.logical_plan.queries[index].outgoing_id && !GetSavedRecord(saved_indexes_[index]).has_version_end();
+  }
+
+  // Returns std::nullopt unless this edit starts a switch in the destination of the sink with `sink_index`.
+  std::optional<int64_t> ChooseSwitchTime(int sink_index) const {
+    std::vector<int> indexes;
+    for (int index = 0; index < current_.queries_size(); ++index) {
+      const int other_index = current_.queries(index).sink_index();
+      if ((saved_indexes_[index] == kNewQuery || StartsSwitch(index)) &&
+          HasDestination(sink_index, other_index, GetTable(current_, other_index).location_hash())) {
+        indexes.push_back(index);
+      }
     }
-    return GetSavedRecord(saved_index).start_checkpoint_id();
+    if (saved_indexes_[indexes.back()] == kNewQuery) return std::nullopt;
+    std::vector<WindowSpec> all_windows;
+    int64_t min_time = kMinWatermark;
+    for (const int index : indexes) {
+      const std::vector<WindowSpec> windows = ListResultWindows(*plan_.logical_plan.queries[index].root);
+      std::ranges::copy(windows, std::back_inserter(all_windows));
+      if (saved_indexes_[index] == kNewQuery) {
+        min_time = std::max({min_time, FindMinWindowStart(index), FindStartAfterMarker(index)});
+        continue;
+      }
+      const int64_t watermark = FindMaxQueryWatermark(manifest_, saved_progress_, saved_indexes_[index]);
+      min_time =
+          std::max({min_time, spec_.queries(index).min_window_start(), FindUnfiredWindowStart(windows, watermark)});
+    }
+    return FindSwitchTime(all_windows, min_time).value();
+  }
+
+  void RecordVersionEnd(int index) {
+    const Query& query = plan_.logical_plan.queries[index];
+    if (!query.outgoing_id) return spec_.mutable_queries(index)->clear_version_end();
+    LOCKSTEP_CHECK(spec_.queries(index).id() == query.outgoing_id, "outgoing version {} has lost its state",
+                   *query.outgoing_id);
+    if (!StartsSwitch(index)) return;
+    proto::VersionEnd& end = *spec_.mutable_queries(index)->mutable_version_end();
+    end.set_until_window_start(ChooseSwitchTime(query.sink->table_index).value());
+    end.set_final_watermark(FindFinalWatermark(ListResultWindows(*query.root), end.until_window_start()));
   }
 
   static std::string DescribeRemoval(const Identity::Query& query) {
@@ -423,7 +444,11 @@ class QueryChanges {
         changes.push_back(fmt::format("the connector, path or topic of table '{}'", table.name()));
       }
     }
-    if (changes.empty()) return {query.sink_name(), "unchanged", "its state is kept"};
+    if (changes.empty()) {
+      const bool is_resumed = GetSavedRecord(saved_indexes_[index]).has_version_end();
+      return {query.sink_name(), "unchanged",
+              is_resumed ? "its state is kept, and its replacement is cancelled" : "its state is kept"};
+    }
     MarkSinkChanged(query.sink_index());
     return {query.sink_name(), "edited",
             fmt::format("its state is kept, and later rows{} reflect the change of {}",
@@ -492,13 +517,15 @@ class QueryChanges {
   }
 
   // The query's windows must be whole, and later than any that a removed query may have written to its sink.
-  int64_t FindMinWindowStart(int index, const Query& new_part) const {
+  int64_t FindMinWindowStart(int index) const {
+    const Query& new_part = histories_.at(index).new_part;
     const Identity::Query& query = current_.queries(index);
     std::map<int, int64_t> max_event_times;
     for (const int table_index : query.source_indexes()) {
       std::optional<int64_t> max_time = FindMaxReadTime(table_index);
       if (!max_time) continue;
       max_time = BoundRetimedRows(new_part, GetTable(saved_, table_index), saved_progress_, spec_, *max_time);
+      if (max_time != kMaxWatermark) *max_time += histories_.at(index).duration_ms;
       for (const proto::RemovedQuery& removed : ListPredecessors(index))
         max_time = std::max(*max_time, removed.max_watermark());
       max_event_times[table_index] = *max_time;
@@ -562,7 +589,8 @@ class QueryChanges {
   }
 
   // Makes the query omit the windows of the outliers that it has missed. Returns whether there are any.
-  bool OmitOutlierWindows(int index, const Query& query) {
+  bool OmitOutlierWindows(int index) {
+    const Query& query = histories_.at(index).new_part;
     bool has_gaps = false;
     for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
       const auto [entry, is_new] = outliers_.try_emplace(table_index);
@@ -575,6 +603,7 @@ class QueryChanges {
         if (bound.table_index() != table_index) continue;
         input.max_watermark_delay_ms = std::max(input.max_watermark_delay_ms, bound.max_watermark_delay_ms());
       }
+      input.max_watermark_delay_ms += histories_.at(index).duration_ms;
       for (const OutlierGap& gap : FindOutlierGaps(*query.root, input)) {
         RecordGap(query.sink->table_index, gap.after_watermark, gap.windows.until_window_start);
         proto::OmittedWindows& range = *spec_.mutable_queries(index)->add_omitted_windows();
@@ -597,15 +626,16 @@ class QueryChanges {
     CheckWindowsAreBounded(index);
     const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);
     const bool is_replacement = replaced != removed_queries.end();
-    const std::optional<uint64_t> kept_start_id = is_replacement ? FindKeptStart(index, **replaced) : std::nullopt;
-    Query new_part = query;
-    if (kept_start_id) new_part.root = RemoveHistory(query.root);
-    int64_t min_window_start = FindMinWindowStart(index, new_part);
+    const QueryHistory& history = histories_.at(index);
+    const std::optional<int64_t> switch_time = ChooseSwitchTime(sink_index);
+    int64_t min_window_start = switch_time ? *switch_time : FindMinWindowStart(index);
     const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
     if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
     min_window_start = std::max(min_window_start, FindStartAfterMarker(index));
-    RecordGap(sink_index, predecessors.empty() ? kMinWatermark : predecessors.back().complete_watermark(),
-              min_window_start != kMinWatermark ? min_window_start : FindLocalTimeBound(current_.queries(index)));
+    if (!switch_time) {
+      RecordGap(sink_index, predecessors.empty() ? kMinWatermark : predecessors.back().complete_watermark(),
+                min_window_start != kMinWatermark ? min_window_start : FindLocalTimeBound(current_.queries(index)));
+    }
     std::set<std::string> new_table_names;
     std::set<bool> orderings;
     for (const auto& [table, is_ordered] : ListInputs(index)) {
@@ -614,7 +644,8 @@ class QueryChanges {
       if (HasSeveralScanModes(manifest_, table->table_index)) MarkSinkChanged(sink_index);
     }
     spec_.mutable_queries(index)->set_min_window_start(min_window_start);
-    spec_.mutable_queries(index)->set_start_checkpoint_id(kept_start_id.value_or(manifest_.checkpoint_id()));
+    spec_.mutable_queries(index)->set_start_checkpoint_id(history.kept_start_id.value_or(manifest_.checkpoint_id()));
+    spec_.mutable_queries(index)->set_history_duration_ms(history.duration_ms);
     // `verify` replays a query from one start cut.
     if (orderings.size() > 1) MarkSinkChanged(sink_index);
 
@@ -628,21 +659,28 @@ class QueryChanges {
     }
     for (const std::string& name : new_table_names)
       effects.push_back(fmt::format("it reads the history of table '{}' from its startup position", name));
-    if (min_window_start != kMinWatermark) {
+    if (!history.shared_keys.empty()) effects.emplace_back("the operators below its windows keep their state");
+    if (switch_time) {
+      effects.push_back("the earlier version finishes the windows that start before " + FormatTime(*switch_time) +
+                        ", and this one emits the later ones");
+    } else if (min_window_start != kMinWatermark) {
       effects.push_back("it emits no window that starts before " + FormatTime(min_window_start));
     } else if (new_table_names.empty()) {
       effects.emplace_back("it starts at the job's positions");
     }
-    if (OmitOutlierWindows(index, new_part))
+    if (OmitOutlierWindows(index))
       effects.emplace_back("it omits the results of the timestamp outliers that the job has read");
-    return {query.sink->name, is_replacement ? "replaced" : "added", fmt::format("{}", fmt::join(effects, "; ")),
-            state_watermark, replaced_id};
+    return {query.sink->name, is_replacement || switch_time ? "replaced" : "added",
+            fmt::format("{}", fmt::join(effects, "; ")), state_watermark, replaced_id};
   }
 
   // Keeps one cut for each checkpoint at which a current query started.
   void RecordStartCut() {
     const auto is_used = [&](uint64_t id) {
-      return std::ranges::count(spec_.queries(), id, &proto::QueryRecord::start_checkpoint_id) != 0;
+      return std::ranges::count(spec_.queries(), id, &proto::QueryRecord::start_checkpoint_id) != 0 ||
+             std::ranges::any_of(spec_.former_versions(), [&](const proto::FormerVersion& version) {
+               return !version.plan().empty() && version.record().start_checkpoint_id() == id;
+             });
     };
     EraseIf(*spec_.mutable_start_cuts(), [&](const proto::StartCut& cut) {
       return cut.checkpoint_id() == manifest_.checkpoint_id() || !is_used(cut.checkpoint_id());
@@ -685,6 +723,7 @@ class QueryChanges {
   const bool has_failed_;
   const AuditReader& read_audit_;
   std::map<int, std::vector<OutlierRange>> outliers_;  // By table index, listed on first use.
+  std::map<int, QueryHistory> histories_;              // By the index of each new query.
   proto::JobSpec& spec_;
   proto::Manifest& manifest_;
   const Identity& saved_;

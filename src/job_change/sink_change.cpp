@@ -7,6 +7,7 @@
 #include "checkpoint/stored_message.h"
 #include "connectors/gap_acknowledgement.h"
 #include "connectors/sink_reader.h"
+#include "plan/connector_traits.h"
 
 namespace lockstep {
 namespace {
@@ -137,6 +138,12 @@ std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const pro
     }
   }
   return skipped_sink_indexes;
+}
+
+bool HasDestination(const PhysicalPlan& plan, const proto::PlanIdentity& current, const proto::JobSpec& spec,
+                    int sink_index, int other_index, uint64_t other_location_hash) {
+  return IsSameLocation(spec, other_location_hash, GetTable(current, sink_index).location_hash()) &&
+         (GetConnectorTraits(*plan.logical_plan.tables[sink_index]).has_location || other_index == sink_index);
 }
 
 }  // namespace lockstep

@@ -35,4 +35,8 @@ bool IsNewSink(const proto::Manifest& manifest, int table_index);
 // Throws PlanError for a new sink that does not suit its unbounded input. `manifest` must have the identity of `plan`.
 void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifest);
 
+// Whether the sink of `plan` with `sink_index` writes where the one with `other_index` and `other_location_hash` does.
+bool HasDestination(const PhysicalPlan& plan, const proto::PlanIdentity& current, const proto::JobSpec& spec,
+                    int sink_index, int other_index, uint64_t other_location_hash);
+
 }  // namespace lockstep

@@ -121,7 +121,8 @@ class StateAdopter {
     const Query& query = plan_.logical_plan.queries[index];
     const proto::PlanIdentity::Query& saved_query = saved_.queries(saved_index);
     if (result_.saved_indexes[index] != kNewQuery || std::ranges::count(result_.saved_indexes, saved_index) != 0 ||
-        query.sink->table_index != saved_query.sink_index()) {
+        query.sink->table_index != saved_query.sink_index() ||
+        manifest_.spec().queries(saved_index).has_version_end()) {
       return;
     }
     const auto match_root = [&](const LogicalNodePtr& root) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "physical/node_properties.h"
+#include "plan/lookback.h"
 #include "plan/updating_results.h"
 
 namespace lockstep {
@@ -100,14 +101,16 @@ std::vector<const LogicalNode*> ListSinkBranches(const LogicalPlan& plan, int si
 
 bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index) {
   const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, sink_index);
-  std::set<int> table_indexes;
+  // The tables of each branch, and the delay of its joins. Two versions of a query usually have the same.
+  std::set<std::pair<std::set<int>, int64_t>> inputs;
   for (const LogicalNode* branch : branches) {
     if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch)) return false;
     const std::vector<const LogicalNode*> scans = CollectScans(*branch);
-    if (scans.size() > 1 && branches.size() > 1) return false;
-    table_indexes.insert(std::get<ScanNode>(scans.front()->operation).table->table_index);
+    std::set<int> table_indexes;
+    for (const LogicalNode* scan : scans) table_indexes.insert(std::get<ScanNode>(scan->operation).table->table_index);
+    inputs.emplace(std::move(table_indexes), scans.size() > 1 ? ComputeLookahead(*branch) : 0);
   }
-  return table_indexes.size() == 1;
+  return inputs.size() == 1;
 }
 
 }  // namespace lockstep

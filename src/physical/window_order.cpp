@@ -92,7 +92,20 @@ AttachedWindow GetOutputWindow(const LogicalNode& node) {
   return *window;
 }
 
+bool DeterminesWindowStart(const LogicalNode& node, const std::set<int>& columns) {
+  if (IsStateful(node)) return !OutputsSessions(node) && columns.contains(GetOutputWindow(node).start_column);
+  const auto* calc = std::get_if<CalcNode>(&node.operation);
+  return std::ranges::all_of(node.inputs, [&](const LogicalNodePtr& input) {
+    return DeterminesWindowStart(*input, calc != nullptr ? TraceColumns(*calc, columns) : columns);
+  });
+}
+
 }  // namespace
+
+bool CanUpsertAcrossWindowStarts(const Query& query) {
+  return query.NeedsOrderedPublication() &&
+         (HasUpdatingResult(*query.root) || !DeterminesWindowStart(*query.root, query.ordered_key_columns));
+}
 
 std::map<const LogicalNode*, std::set<int>> FindUnorderedNodes(const Query& query) {
   std::map<const LogicalNode*, std::set<int>> unordered_nodes;

@@ -25,4 +25,7 @@ StreamId AddOrderingOperator(const LogicalNode& node, StreamId input, const std:
 // If `state_id` is that of an ordering operator, returns the StateName::key of the operator whose rows it holds.
 std::optional<std::string> FindOrderedStateKey(std::string_view state_id);
 
+// Whether the query can upsert one key from windows with different starts.
+bool CanUpsertAcrossWindowStarts(const Query& query);
+
 }  // namespace lockstep

@@ -223,7 +223,8 @@ int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int
     throw PlanError(
         root.location,
         "this query cannot join a running job, because any of its results could depend on rows that the job "
-        "has already read; run it in a job of its own");
+        "has already read. Let it replay them from new tables, such as with CREATE TABLE ... LIKE; bound its history "
+        "with 'scan.history.horizon' if it has windows; or run it in a job of its own");
   }
   return window_start;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <set>
 
 #include "checkpoint/manifest.h"
 #include "connectors/log_partition.h"
@@ -118,6 +119,35 @@ void CheckMovedCutover(const LogicalPlan& plan, const JobConnectors& connectors,
                        int64_t saved_boundary) {
   if (manifest.checkpoint_id() == 0 || plan.window_end_bounds.after >= saved_boundary) return;
   CheckInputStarts(plan, connectors, ListQueryIndexes(plan), manifest);
+}
+
+void PinReplayStarts(const LogicalPlan& plan, const JobConnectors& connectors, proto::Manifest& manifest) {
+  std::set<TablePtr> switching_sinks;
+  std::map<int, int64_t> min_event_times;                                      // By table index.
+  for (int index = manifest.spec().queries_size() - 1; index >= 0; --index) {  // Outgoing versions are last.
+    const proto::QueryRecord& record = manifest.spec().queries(index);
+    const Query& query = plan.queries[index];
+    if (record.has_version_end()) switching_sinks.insert(query.sink);
+    if (!switching_sinks.contains(query.sink) || record.start_checkpoint_id() != manifest.checkpoint_id() ||
+        record.min_window_start() == kMinWatermark)
+      continue;
+    for (const auto& [table_index, time] : FindMinEventTimesByWindowStart(*query.root, record.min_window_start())) {
+      int64_t& min_time = min_event_times.try_emplace(table_index, time).first->second;
+      min_time = std::min(min_time, time);
+    }
+  }
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.is_ordered()) min_event_times.erase(progress.table_index());
+  }
+  for (const auto& [table_index, min_time] : min_event_times) {
+    const TableDefinition& table = *plan.tables[table_index];
+    const Source& source = *connectors.sources.at(table_index);
+    if (!source.GetRetention()) continue;
+    const std::vector<PartitionInfo> partitions = FindOrListPartitions(table, connectors, manifest);
+    if (const std::optional<OmittedInput> omitted = FindOmittedInput(table, source, partitions, min_time))
+      throw PlanError(table.location, "the new version would lack records: {}. {}", omitted->cause, omitted->remedy);
+    SetPartitions(manifest, table_index, partitions);
+  }
 }
 
 void CheckUnreadBackfillInput(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,

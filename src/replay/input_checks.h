@@ -6,8 +6,8 @@
 #include "checkpoint/checkpoint.pb.h"
 #include "connectors/connector.h"
 
-// Keeps a cutover or a backfill from computing windows from a part of their records. A backfill is a job with
-// JobConnectors::replayed_partitions. For any other job the functions do nothing. They block.
+// Keeps a cutover, a backfill or a switch of versions from computing windows from a part of their records. A backfill
+// is a job with JobConnectors::replayed_partitions. For any other job the functions do nothing. They block.
 namespace lockstep {
 
 // Throws PlanError if a table of a new job starts too late for the queries with `query_indexes`. Returns by table index
@@ -22,6 +22,10 @@ void PinInputStarts(const LogicalPlan& plan, const JobConnectors& connectors, pr
 // Applies CheckInputStarts to all queries of a job whose 'lockstep.window-end.after' now precedes `saved_boundary`.
 void CheckMovedCutover(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
                        int64_t saved_boundary);
+
+// Throws PlanError if an edit lets a query take over from an outgoing version, but one of its unread tables starts too
+// late for its first windows. Stores the listings that it has checked in `manifest`, which is that of the edit.
+void PinReplayStarts(const LogicalPlan& plan, const JobConnectors& connectors, proto::Manifest& manifest);
 
 // Throws PlanError if a backfill would not find every row that the original job has read after the positions in
 // `manifest`, which is the backfill's own, and empty before its start.

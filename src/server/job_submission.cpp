@@ -51,6 +51,8 @@ nlohmann::json EncodeSubmission(const proto::JobSpec& spec) {
                          {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
   if (spec.checkpoint_interval_ms() != 0) body["checkpoint_interval_ms"] = spec.checkpoint_interval_ms();
   if (spec.role() == proto::TRIAL) body["role"] = "trial";
+  if (spec.open_windows() != proto::JobSpec::DEFAULT)
+    body["open_windows"] = spec.open_windows() == proto::JobSpec::FINISH ? "finish" : "discard";
   if (spec.trusts_store()) body["trust_store"] = true;
   if (spec.has_predecessor()) {
     body.update(
@@ -74,6 +76,10 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
       spec.set_checkpoint_interval_ms(DecodeInteger(key, value, 1, kMaxCheckpointIntervalMs));
     } else if (key == "allow_changes") {
       spec.set_allows_changes(DecodeBoolean(key, value));
+    } else if (key == "open_windows") {
+      if (value != "finish" && value != "discard")
+        throw PlanError("field 'open_windows' must be 'finish' or 'discard'");
+      spec.set_open_windows(value == "finish" ? proto::JobSpec::FINISH : proto::JobSpec::DISCARD);
     } else if (key == "trust_store") {
       spec.set_trusts_store(DecodeBoolean(key, value));
     } else if (key == "from_savepoint") {

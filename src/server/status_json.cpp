@@ -38,6 +38,10 @@ Json FormatQuery(const JobStatus& status, const CheckpointSummary& checkpoint, i
                 {"mode", summary.is_native ? "native" : "reference"},
                 {"output_rows", GetQueryCount(statistics.output_row_counts_by_query_id(), summary.id)},
                 {"late_rows", GetQueryCount(statistics.late_row_counts_by_query_id(), summary.id)}};
+  if (summary.version_end) {
+    query["outgoing"] = {{"switch_time", summary.version_end->until_window_start()},
+                         {"final_watermark", summary.version_end->final_watermark()}};
+  }
   if (index < status.metrics.queries_size()) {
     const proto::AttemptMetrics::Query& metrics = status.metrics.queries(index);
     const int64_t complete_watermark = status.complete_watermarks.at(summary.sink_index);

@@ -11,16 +11,27 @@ namespace {
 
 constexpr char kAbsent = '-';
 constexpr char kOriginal = '0';
+// Each of these adds filters that keep every row.
+constexpr char kConstantFilter = '1';   // It counts as a condition on the keys, so an aggregate keeps its state.
+constexpr char kScanFilter = '2';       // All operators have other state.
+constexpr char kAggregateFilter = '3';  // The operators below the window aggregates keep theirs.
 constexpr const char* kCopySuffix = "_copy";
 
-// Adds a filter that keeps every row to each scan.
+LogicalNodePtr FilterByColumn(const LogicalNodePtr& node, int column_index) {
+  const ExpressionPtr column = MakeColumnReference(column_index, node->schema.at(column_index).type);
+  return FilterOutput(node, MakeCall("OR", {MakeCall("IS NULL", {column}), MakeCall("IS NOT NULL", {column})}));
+}
+
 LogicalNodePtr CreateVariant(const LogicalNodePtr& node, char variant) {
-  if (std::holds_alternative<ScanNode>(node->operation)) {
-    const ExpressionPtr literal = MakeLiteral({int64_t{variant}}, {TypeKind::kBigInt});
-    return FilterOutput(node, MakeCall("=", {literal, literal}));
+  if (std::holds_alternative<ScanNode>(node->operation) && !node->schema.empty()) {
+    if (variant == kConstantFilter) return FilterOutput(node, MakeLiteral({true}, {TypeKind::kBoolean}));
+    if (variant == kScanFilter) return FilterByColumn(node, 0);
   }
   auto copy = std::make_shared<LogicalNode>(*node);
   for (LogicalNodePtr& input : copy->inputs) input = CreateVariant(input, variant);
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node->operation);
+  if (variant == kAggregateFilter && aggregate != nullptr && aggregate->time_column >= 0)
+    copy->inputs.front() = FilterByColumn(copy->inputs.front(), aggregate->time_column);
   return copy;
 }
 
@@ -65,7 +76,8 @@ std::string DrawNextVersion(Scheduler& scheduler, const LogicalPlan& plan, std::
   const TablePtr sink = scheduler.DrawChoice(plan.queries).sink;
   version.at(sink->table_index) = sink->name.ends_with(kCopySuffix) && scheduler.DrawChance(0.5)
                                       ? kAbsent
-                                      : scheduler.DrawChoice<char>({kOriginal, '1', '2'});
+                                      : scheduler.DrawChoice<char>({kOriginal, kConstantFilter, kScanFilter,
+                                                                    kScanFilter, kAggregateFilter, kAggregateFilter});
   return version;
 }
 

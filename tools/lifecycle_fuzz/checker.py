@@ -76,6 +76,8 @@ def find_missing_rows(query: Query, rows: Iterable[Row], events: Sequence[Event]
     def is_required(row: Row) -> bool:
         if query.first_required_second is not None and row.start_second < query.first_required_second:
             return False
+        if query.until_required_second is not None and row.start_second >= query.until_required_second:
+            return False
         if query.logic.window_seconds == 0:
             return not (events[row.start_second].is_oversized and query.destination.connector == "kafka")
         return row.end_second + query.logic.get_session_gap_seconds() <= watermark_second

@@ -1,8 +1,10 @@
 """Runs one seeded sequence on a standing cluster, where edits apply to the running job."""
 
 import dataclasses
+import datetime
 import json
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -13,7 +15,8 @@ from kafka_driver import KafkaDriver
 
 from .checker import ViolationError
 from .edits import PROFILE_EDIT_KINDS
-from .job import Job
+from .endpoints import START_TIME
+from .job import Job, Query
 from .sequence import JOB_ARGUMENTS, LifecycleSequence, Settings
 
 STEP_KINDS = ["edit", "restart", "pause"]
@@ -26,6 +29,7 @@ class ClusterSequence(LifecycleSequence):
         profile = random.Random(seed).choice(list(PROFILE_EDIT_KINDS))
         super().__init__(dataclasses.replace(settings, step_kinds=step_kinds), driver, directory, seed, profile)
         self._submission_logs: list[str] = []
+        self._outgoing_versions: list[Query] = []
 
     def _prepare_edit(self) -> bool:
         return True
@@ -79,8 +83,34 @@ class ClusterSequence(LifecycleSequence):
             return False
         if not self._wait_for_checkpoint():
             raise ViolationError("job cannot continue", str(self._get_status().get("error")))
-        self._record_job(job)
+        self._record_job(self._record_switches(job))
         return True
+
+    def _record_switches(self, job: Job) -> Job:
+        """Requires every window of a query that `job` replaces by a switch. Returns `job` with the switch times."""
+        queries = list(job.queries)
+        for index, (old, new) in enumerate(zip(self._store.job.queries, job.queries, strict=False)):
+            if (old.logic, old.destination, old.is_active) == (new.logic, new.destination, new.is_active):
+                continue
+            if (switch_second := self._find_switch_second(new)) is None:
+                self._outgoing_versions = [
+                    query for query in self._outgoing_versions if query.destination != old.destination
+                ]
+                continue
+            self._record_step("switch")
+            self._outgoing_versions.append(dataclasses.replace(old, until_required_second=switch_second))
+            queries[index] = dataclasses.replace(new, first_required_second=switch_second)
+        return dataclasses.replace(job, queries=tuple(queries))
+
+    def _find_switch_second(self, new: Query) -> int | None:
+        pattern = rf"'{new.table_name}(?:_[0-9a-f]{{16}})?(?:_\d+)*' is (.*)"
+        effect = ["", *re.findall(pattern, self._read_submission_log())][-1]
+        if match := re.search("finishes the windows that start before (.*),", effect):
+            return int((datetime.datetime.fromisoformat(f"{match[1]}Z") - START_TIME).total_seconds())
+        return None
+
+    def _list_emitting_queries(self) -> list[Query]:
+        return super()._list_emitting_queries() + self._outgoing_versions
 
     def _wait_for_checkpoint(self) -> bool:
         """Returns False if the job ends first."""

@@ -46,6 +46,7 @@ class Query:
     sink_options: Options = ()
     is_active: bool = True  # A removed query keeps its CREATE TABLE statements.
     first_required_second: int | None = None  # No window that starts here or later may be missing. None for all.
+    until_required_second: int | None = None  # Of an outgoing version: its switch time.
 
 
 @dataclasses.dataclass(frozen=True)

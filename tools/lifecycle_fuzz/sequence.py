@@ -332,8 +332,11 @@ class LifecycleSequence:
         if process.get_exit_status() != 0 and not SKIP_ADVICE.search(process.read_log()):
             raise self._describe_exit()
 
+    def _list_emitting_queries(self) -> list[Query]:
+        return list(self._store.job.queries)
+
     def _wait_for_output(self) -> None:
-        for query in self._store.job.queries:
+        for query in self._list_emitting_queries():
             deadline = time.monotonic() + self._settings.timeout_seconds
             while query.is_active and (
                 rows := find_missing_rows(query, self._read_rows(query.destination), self._events)

@@ -16,6 +16,8 @@ CheckpointSummary SummarizeCheckpoint(const PhysicalPlan& plan, const proto::Job
       query.watermark = GetSavedWatermark(manifest, index);
       query.complete_watermark = GetDrainedWatermark(plan, record, manifest, sink.table_index);
     }
+    if (manifest.spec().queries(index).has_version_end())
+      query.version_end = manifest.spec().queries(index).version_end();
     summary.queries.push_back(std::move(query));
   }
   return summary;

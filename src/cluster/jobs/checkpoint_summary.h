@@ -18,6 +18,7 @@ struct QuerySummary {
   // Both are set if all output of the checkpoint is published.
   std::optional<int64_t> watermark;
   int64_t complete_watermark = kMinWatermark;
+  std::optional<proto::VersionEnd> version_end;
 };
 
 // What the status reports of a job's last checkpoint. It is far smaller than the plan and the manifest.

@@ -248,6 +248,15 @@ Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const pro
       "the trial with --from-savepoint");
 }
 
+Admission AdmitVersionRemoval(ObjectStore& store, proto::JobRecord record, const PhysicalPlan& running_plan,
+                              const std::string& manifest_key) {
+  JobEdit edit = ComputeVersionRemoval(store, record, ReadManifest(store, record.manifest_key()), running_plan);
+  WriteCheckpointRecord(store, manifest_key, edit.manifest);
+  record.set_manifest_key(manifest_key);
+  record.set_attempt_id(0);
+  return {record};
+}
+
 DryRunReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan) {
   spec.set_allows_changes(true);
   while (true) {

@@ -36,6 +36,10 @@ struct Admission {
 Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
                    const PhysicalPlan& plan, const std::string& manifest_key, JobIdReservations& reservations);
 
+// As AdmitJob, for the edit of ComputeVersionRemoval.
+Admission AdmitVersionRemoval(ObjectStore& store, proto::JobRecord record, const PhysicalPlan& running_plan,
+                              const std::string& manifest_key);
+
 // Returns what admitting the job would change if it had stopped at its last checkpoint. Writes nothing.
 DryRunReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan);
 

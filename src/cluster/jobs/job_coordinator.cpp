@@ -16,6 +16,7 @@
 #include "cluster/jobs/partition_discovery.h"
 #include "formats/compression.h"
 #include "job_change/job_change.h"
+#include "job_change/version_switch.h"
 #include "migration/job_conversion.h"
 
 namespace lockstep {
@@ -248,6 +249,11 @@ void JobCoordinator::ScheduleDiscovery() {
         },
         [this](const proto::Failure& failure) { IsTransient(failure) ? ScheduleDiscovery() : HandleFailure(failure); });
   });
+}
+
+bool JobCoordinator::HasFinishedVersion() const {
+  return attempt_ != nullptr && GetRecord().state() == proto::JobRecord::RUNNING && !saved_manifest_->is_final() &&
+         !saved_manifest_->has_before_change() && lockstep::HasFinishedVersion(*saved_manifest_);
 }
 
 void JobCoordinator::HoldAtCheckpoint(bool drains, Task on_held) {

@@ -55,6 +55,9 @@ class JobCoordinator {
   };
   TransferProgress GetTransferProgress() const;
 
+  // Whether the job has an attempt, and its saved checkpoint an outgoing version that has emitted all its windows.
+  bool HasFinishedVersion() const;
+
   // Calls `on_held` once the job's record names a manifest that it keeps until ReleaseHold or Stop: that of a fresh
   // checkpoint, or the last one if the job has no attempt. If it `drains`, all due results are visible by then. Does
   // nothing unless the job is running.

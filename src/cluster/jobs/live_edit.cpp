@@ -97,7 +97,13 @@ LiveEdit::LiveEdit(NodeContext& context, LogWriter& log, JobCoordinator& job, pr
       callbacks_(std::move(callbacks)),
       deadline_(context.environment.GetMonotonicTime() + kEditTimeout),
       scope_(context.executor) {
-  StartValidation();
+  if (!IsVersionRemoval()) {
+    StartValidation();
+    return;
+  }
+  submitted_plan_ = job.plan();
+  kept_claims_ = GetRecord().destinations();
+  HoldJob();
 }
 
 void LiveEdit::StartValidation() {
@@ -146,7 +152,8 @@ void LiveEdit::AdmitEdit() {
   spdlog::debug("job '{}': admitting an edit", spec_.name());
   scope_.RunBlocking(
       [store = context_.store, record = GetRecord(), spec = spec_, plan = submitted_plan_,
-       key = log_.IssueManifestKey(GetRecord().job_id())] {
+       is_removal = IsVersionRemoval(), key = log_.IssueManifestKey(GetRecord().job_id())] {
+        if (is_removal) return AdmitVersionRemoval(*store, record, *plan, key);
         JobIdReservations reservations;
         return AdmitJob(*store, record, spec, *plan, key, reservations);
       },

@@ -22,16 +22,19 @@ class LiveEdit {
     FailureHandler on_refused;
   };
 
-  // The references must outlive the object.
+  // The references must outlive the object. If `spec` has only a name, the edit removes the job's finished versions
+  // (job_change/version_switch.h).
   LiveEdit(NodeContext& context, LogWriter& log, JobCoordinator& job, proto::JobSpec spec, Callbacks callbacks);
 
+  bool IsVersionRemoval() const { return !spec_.allows_changes(); }
+
   void HandleTick();
+  void RefuseEdit(proto::Failure failure);
 
  private:
   void StartValidation();
   void HoldJob();
   void AdmitEdit();
-  void RefuseEdit(proto::Failure failure);
   FailureHandler CreateFailureHandler();
   const proto::JobRecord& GetRecord() const;
 

@@ -145,8 +145,11 @@ def test_the_replacement_of_a_failed_aggregate_keeps_the_operator_below_it(view,
     fail_on_stored_record(topic, tmp_path, sql, "exceeds the limit")
     sql = sql.replace(length, f"CASE WHEN price <> 0 THEN {length} END")
     other_sql = sql.replace("BY received_ms", "BY ms").replace("'1.5'", "'1.6'")
-    assert "cannot join a running job" in preview_edit(tmp_path, other_sql, REFUSED_STATUS)
-    if view == "deduplication":
+    if view == "join":
+        report = preview_edit(tmp_path, other_sql)
+        assert "is replaced" in report and "keep their state" not in report
+    else:
+        assert "cannot join a running job" in preview_edit(tmp_path, other_sql, REFUSED_STATUS)
         topic.produce_seconds([45], received_ms=START_MS + 30_000)  # It repeats the key of the first record.
     topic.produce_seconds(range(45, 55))
     run_until_window(tmp_path, sql, "totals", 30, "--allow-changes")
