@@ -20,3 +20,4 @@ killed job, and with one that of a stopped job.
 - The first version asked each sink for its destination id to tell new sinks from written ones. Kafka sinks return none, so all were claimed with a checkpoint that
   the job had already passed, and the edit was refused if a checkpoint was published meanwhile. The tests with file sinks and the simulator passed; the main job's second edit showed it.
 - That version also claimed all 40 sinks again between the attempts. Compiling, listing and claiming took 0.6 s on a loaded machine. Unchanged sinks now keep their claims.
+- One lost request to a broker or the store refused the edit. The simulator reported no violation, but counting its refusals showed 215 such ones in 250 schedules. The edit now retries for 10 s.

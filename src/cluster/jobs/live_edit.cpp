@@ -9,6 +9,7 @@
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
 #include "checkpoint/table_snapshots.h"
+#include "cluster/backoff.h"
 #include "cluster/jobs/partition_discovery.h"
 #include "connectors/sink_reader.h"
 #include "job_change/job_edit.h"
@@ -18,6 +19,8 @@ namespace {
 
 // The HTTP API waits 60 s for the leader.
 constexpr std::chrono::seconds kEditTimeout{45};
+// A later transient failure more likely stems from a wrong address.
+constexpr std::chrono::seconds kRetryTimeout{10};
 
 struct ValidatedEdit {
   std::shared_ptr<const PhysicalPlan> submitted_plan;
@@ -95,7 +98,7 @@ LiveEdit::LiveEdit(NodeContext& context, LogWriter& log, JobCoordinator& job, pr
       job_(job),
       spec_(std::move(spec)),
       callbacks_(std::move(callbacks)),
-      deadline_(context.environment.GetMonotonicTime() + kEditTimeout),
+      start_time_(context.environment.GetMonotonicTime()),
       scope_(context.executor) {
   if (!IsVersionRemoval()) {
     StartValidation();
@@ -125,14 +128,21 @@ void LiveEdit::StartValidation() {
 const proto::JobRecord& LiveEdit::GetRecord() const { return *FindJob(log_.entry(), spec_.name()); }
 
 FailureHandler LiveEdit::CreateFailureHandler() {
-  return [this](const proto::Failure& failure) { RefuseEdit(failure); };
+  return [this](const proto::Failure& failure) { HandleFailure(failure); };
+}
+
+void LiveEdit::HandleFailure(const proto::Failure& failure) {
+  if (!IsTransient(failure) || context_.environment.GetMonotonicTime() > start_time_ + kRetryTimeout)
+    return RefuseEdit(failure);
+  job_.ReleaseHold();
+  scope_.PostDelayed(ComputeBackoff(++failure_count_), [this] { IsVersionRemoval() ? HoldJob() : StartValidation(); });
 }
 
 void LiveEdit::HandleTick() {
   if (GetRecord().state() != proto::JobRecord::RUNNING) {
     return RefuseEdit(DescribeRefusal(PlanError("job '{}' has ended or is stopping", spec_.name())));
   }
-  if (context_.environment.GetMonotonicTime() < deadline_) return;
+  if (context_.environment.GetMonotonicTime() < start_time_ + kEditTimeout) return;
   RefuseEdit(undrained_refusal_.value_or(
       DescribeRefusal(PlanError("{} within {} s",
                                 submitted_plan_ == nullptr ? "the sources and sinks of the edited job did not respond"
@@ -164,7 +174,7 @@ void LiveEdit::AdmitEdit() {
         std::exchange(callbacks_.on_admitted, nullptr)(admission, SinkDestinations(kept_claims_));
       },
       [this](const proto::Failure& failure) {
-        if (failure.kind() != proto::Failure::PLAN_ERROR || undrained_refusal_) return RefuseEdit(failure);
+        if (failure.kind() != proto::Failure::PLAN_ERROR || undrained_refusal_) return HandleFailure(failure);
         spdlog::info("job '{}': draining for an edit", spec_.name());
         undrained_refusal_ = failure;
         HoldJob();

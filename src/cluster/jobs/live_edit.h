@@ -35,6 +35,7 @@ class LiveEdit {
   void StartValidation();
   void HoldJob();
   void AdmitEdit();
+  void HandleFailure(const proto::Failure& failure);
   FailureHandler CreateFailureHandler();
   const proto::JobRecord& GetRecord() const;
 
@@ -43,7 +44,8 @@ class LiveEdit {
   JobCoordinator& job_;
   const proto::JobSpec spec_;
   Callbacks callbacks_;
-  const Duration deadline_;
+  const Duration start_time_;
+  int failure_count_ = 0;
   std::shared_ptr<const PhysicalPlan> submitted_plan_;
   SinkDestinations kept_claims_;
   std::optional<SinkClaims> sink_claims_;
