@@ -35,7 +35,7 @@ previous verdict of the filter in the state, so they were not built. The planner
 
 The official queries and generator, with the event time as a top-level JSON field, from four files into `blackhole`. CPU-seconds per million events on a 32-core machine at a
 load of 20 to 60, so these only steer. Lockstep: the whole process for 5 million events, 2 threads, three runs that alternated with the build before. Flink 2.2.0: one run of 5 million
-events less one of 1 million, with the profiles of `tools/flink-baseline` (`tuned` at parallelism 2) and without mini-batch. These runs compared no rows.
+events less one of 1 million, with the profiles of `tools/flink-baseline` (`tuned` at parallelism 2) and without mini-batch. These runs compared no rows; separate runs of the same 5 million events into `print` left the tables of the reference.
 
 | Query | Lockstep | Before DATE_FORMAT reused a second's text | Flink, RocksDB | Flink, heap | Ratios to Lockstep's median |
 |---|---|---|---|---|---|

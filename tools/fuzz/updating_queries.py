@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from .aggregates import generate_aggregates
-from .columns import SCALAR_KINDS, Column, Kind
+from .columns import NUMERIC_KINDS, SCALAR_KINDS, Column, Kind
 from .job import Output, Query
 from .queries import QueryGenerator
 from .relations import DERIVED_STREAM, Relation, join_names
@@ -30,10 +30,19 @@ class UpdatingQueryGenerator(QueryGenerator):
         # Without a count, Flink would omit a change between 0.0 and -0.0.
         count = Column(self.create_name("a"), Kind.INTEGER, "BIGINT")
         items = [f"{call.sql} AS {call.result.name}" for call in calls]
+        numbers = [column for column in source.columns if column.kind in NUMERIC_KINDS]
+        results = [call.result for call in calls]
+        if numbers and not hint and not source.has_open_order and self.draw_flag(0.2):
+            self.operators.add("PERCENTILE")
+            results.append(Column(self.create_name("a"), Kind.FLOATING, "DOUBLE"))
+            percentage = self.random.choice((0, 0.1, 0.5, 0.99, 1))
+            items.append(f"PERCENTILE({self.random.choice(numbers).name}, {percentage}) AS {results[-1].name}")
+            # Flink and the reference sort a group's values for each row.
+            self.max_table_row_count = min(self.max_table_row_count, source.size.compute_max_table_rows(2000))
         select = f"SELECT {hint}{join_names(keys, *items, f'COUNT(*) AS {count.name}')} FROM {source.name}"
         select += f" GROUP BY {join_names(keys)}" if keys else ""
         select += f" HAVING COUNT(*) > {self.random.choice((1, 5))}" if not hint and self.draw_flag(0.15) else ""
-        result = replace(source, columns=(*keys, *(call.result for call in calls), count))
+        result = replace(source, columns=(*keys, *results, count))
         return self.add_step(select, result), len(keys)
 
     def add_updating_rank(self, source: Relation, keys: list[Column]) -> tuple[Relation, int]:

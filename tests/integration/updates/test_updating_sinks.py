@@ -155,3 +155,12 @@ def test_an_edit_cannot_leave_a_table_incomplete(tmp_path, kafka, driver, bids):
         (tmp_path / "job.sql").write_text(sql.replace(text, replacement))
         result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS, timeout=60)
         assert reason in result.stderr
+
+    added_query = "CREATE TABLE copies WITH ('connector' = 'blackhole') AS SELECT * FROM bids;"
+    (tmp_path / "job.sql").write_text(sql + added_query)
+    bids.produce_bids(100)
+    with RunningJob(tmp_path, "--allow-changes") as job:
+        wait_for_tables(job, bids, sinks)
+        job.stop()
+    for options in ([], ["--sample", 3]):
+        run_lockstep(tmp_path, "verify", "job.sql", *options)

@@ -67,7 +67,11 @@ public final class ClockedStateBackend implements StateBackend, StateBackendFact
 
     /** A keyed operator is the first of its task. Its timer service has the new watermark before any timer fires. */
     private static long readWatermark(Object environment) {
-        Object operator = readFieldPath(environment, "containingTask invokable mainOperator");
+        Object task = readFieldPath(environment, "containingTask invokable");
+        if (task == null) {
+            return Long.MAX_VALUE; // It has finished, as one with an empty source does at once.
+        }
+        Object operator = readInheritedField(task, "mainOperator");
         var timerServices = ((Map<?, ?>) readFieldPath(operator, "timeServiceManager timerServices")).values();
         return timerServices.isEmpty()
                 ? (Long) readFieldPath(operator, "combinedWatermark combinedWatermarkStatus combinedWatermark")
