@@ -28,7 +28,3 @@ The oracle's first recording in append order was unstable. Its source ran ahead 
 ## Bug 451: unquoted table names
 
 The hint was parsed like table options, so `STATE_TTL(a = '1d')` became a syntax error in every SELECT, although release 0.3.0 skipped it and ran the job. A key may now be an identifier.
-
-## Not built
-
-A deduplication ordered by `PROCTIME()`. It emits at once and has no timers, so it fits `CreateJoinStage` as a computation with one input. It would be the first operator that stamps an entry before the clock is finite.

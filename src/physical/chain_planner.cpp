@@ -3,6 +3,7 @@
 #include "native/chain/chain_stages.h"
 #include "native/chain/timeline.h"
 #include "native/join/sharded_interval_join.h"
+#include "native/ranking/first_arrival_filter.h"
 #include "native/temporal_join/temporal_join.h"
 #include "physical/node_properties.h"
 #include "physical/serial_stage.h"
@@ -91,10 +92,12 @@ void ChainPlanner::ConnectStep(const ReplacedNode& node, const std::vector<Chain
   step.inputs.push_back(std::move(progress));
   if (step.trailing_rows != TrailingRows::kNone) step.trailing_rows = TrailingRows::kEmitted;
   step.create_operator = [timeline = TimelineView(node_indexes_.at(&node), producers), key_columns,
+                          needs_ranks = IsSerialJoin(*node.logical),
                           create_stage = std::move(create_stage)](const OperatorContext& context) {
     const std::vector<ChainProducer>& inputs = timeline.producers();
-    return CreateChainOperator(timeline, key_columns, std::bind_front(create_stage, context),
-                               inputs.size() == 1 && inputs.front().kind == ChainProducer::Kind::kTable);
+    return CreateChainOperator(
+        timeline, key_columns, std::bind_front(create_stage, context),
+        !needs_ranks && inputs.size() == 1 && inputs.front().kind == ChainProducer::Kind::kTable);
   };
 }
 
@@ -111,10 +114,10 @@ void ChainPlanner::ConnectRoot(OperatorStep& step) {
 std::vector<StreamId> ChainPlanner::AddJoin(const ReplacedNode& node, OperatorStep step) {
   const LogicalNodePtr logical = node.logical;
   const bool is_sharded = IsShardedChainJoin(node);
-  const bool is_temporal = HasOperation<TemporalJoinNode>(*logical);
-  const bool has_resolver = is_sharded && !is_temporal;
+  const bool is_interval_join = HasOperation<IntervalJoinNode>(*logical);
+  const bool has_resolver = is_sharded && is_interval_join;
   const auto program = has_resolver ? std::make_shared<const IntervalJoinProgram>(*logical) : nullptr;
-  JoinStageOptions options{.buffers_trailing_rows = is_temporal && HasTrailingRows(*logical),
+  JoinStageOptions options{.buffers_trailing_rows = !is_interval_join && HasTrailingRows(*logical),
                            .emits_ranks = node.is_inside_chain,
                            .keeps_order = is_sharded && node.needs_ordered_output,
                            .reports_entry_progress = node.is_inside_chain || has_resolver};
@@ -122,7 +125,8 @@ std::vector<StreamId> ChainPlanner::AddJoin(const ReplacedNode& node, OperatorSt
   OperatorStep resolver = step;
   if (is_sharded) {
     step.distribution = Distribution::kHash;
-    for (const size_t side : {kLeftSide, kRightSide}) step.inputs[side].key_columns = GetKeyColumns(*logical, side);
+    for (size_t side = 0; side < step.inputs.size(); ++side)
+      step.inputs[side].key_columns = GetKeyColumns(*logical, side);
   }
   step.spills_itself = true;
   if (has_resolver) {
@@ -130,13 +134,15 @@ std::vector<StreamId> ChainPlanner::AddJoin(const ReplacedNode& node, OperatorSt
     step.query_indexes.resize(2);
     step.state_names.push_back(step.state_names.front());
   }
-  const auto create_join = [=, keeps_order = node.needs_ordered_output](const OperatorContext& context) {
+  const auto create_join = [=, keeps_order = node.needs_ordered_output](const OperatorContext& context,
+                                                                        const TimelineView& timeline) {
+    if (DeduplicatesByArrival(*logical)) return CreateFirstArrivalFilter(*logical, timeline, context.pages);
     if (has_resolver) return CreateChainedIntervalJoinShard(program, keeps_order, context.pages);
     return is_sharded ? CreateTemporalJoinShard(*logical, keeps_order, context.pages)
                       : CreateSerialJoin(*logical, keeps_order, context.pages);
   };
   ConnectStep(node, ListChainProducers(node), step, [=](const OperatorContext& context, TimelineView& timeline) {
-    return CreateJoinStage(timeline, create_join(context), options);
+    return CreateJoinStage(timeline, create_join(context, timeline), options);
   });
   const StreamId results = AddNode(DescribeNode(*logical) + " [native, chained]", std::move(step));
   if (!has_resolver) return {results};
@@ -150,6 +156,13 @@ std::vector<StreamId> ChainPlanner::AddJoin(const ReplacedNode& node, OperatorSt
                 return CreateJoinStage(timeline, CreateChainedResolver(program), options);
               });
   return {results, AddNode("Resolve the late rows of the interval join", std::move(resolver))};
+}
+
+bool NeedsTicks(const ReplacedNode& root) {
+  if (root.mode == ExecutionMode::kReferenceSubtree) return ContainsStateTtl(*root.logical);
+  return GetStateTtl(*root.logical) != 0 || std::ranges::any_of(ListProducers(root), [](const ReplacedNode* producer) {
+           return producer->is_inside_chain && NeedsTicks(*producer);
+         });
 }
 
 std::vector<const ReplacedNode*> ListChainScans(const ReplacedNode& root) {

@@ -49,4 +49,7 @@ class ChainPlanner {
 // The scans that the operators of the chain of `root` read directly.
 std::vector<const ReplacedNode*> ListChainScans(const ReplacedNode& root);
 
+// Whether the operator of `root`, or another of its chain, has a state TTL.
+bool NeedsTicks(const ReplacedNode& root);
+
 }  // namespace lockstep

@@ -176,6 +176,7 @@ void MarkSkippableInputs(ReplacedNode& node, const std::set<int>& skippable_tabl
 
 std::string FindSerialReason(const ReplacedNode& node) {
   if (GetStateTtl(*node.logical) != 0) return "a state TTL depends on the exact sequence of watermarks and ticks";
+  if (DeduplicatesByArrival(*node.logical)) return "a deduplication by PROCTIME() needs the exact order of its rows";
   const StreamProperties united = UniteProperties(node.inputs);
   if (IsSerialJoin(*node.logical)) {
     if (node.mode == ExecutionMode::kReference) return node.fallback_reason;
@@ -219,7 +220,7 @@ bool NeedsChain(const ReplacedNode& node) {
   const auto has_input = [&](const auto& predicate) { return std::ranges::any_of(ListProducers(node), predicate); };
   const auto emits_late_timer_rows = [](const ReplacedNode* input) { return EmitsLateTimerRows(*input->logical); };
   const auto is_keyed_join = [](const ReplacedNode* input) {
-    return IsSerialJoin(*input->logical) && !FindJoinCondition(*input->logical)->keys.empty();
+    return IsSerialJoin(*input->logical) && !GetKeyColumns(*input->logical, 0).empty();
   };
   return !FindSerialReason(node).empty() || (is_keyed_join(&node) && has_input(emits_late_timer_rows)) ||
          ((node.needs_ordered_input || NeedsAscendingWatermarks(node)) && has_input(is_keyed_join));
@@ -394,7 +395,7 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
 
 bool IsShardedChainJoin(const ReplacedNode& join) {
   const bool needs_distinct_ranks = join.needs_ordered_output || HasOperation<IntervalJoinNode>(*join.logical);
-  return !FindJoinCondition(*join.logical)->keys.empty() && (!join.needs_ordered_output || join.is_inside_chain) &&
+  return !GetKeyColumns(*join.logical, 0).empty() && (!join.needs_ordered_output || join.is_inside_chain) &&
          (!needs_distinct_ranks || std::ranges::all_of(join.inputs, KeepsRanksDistinct));
 }
 

@@ -23,7 +23,6 @@
 #include "physical/window_order.h"
 #include "plan/failing_result_policy.h"
 #include "plan/result_bounds.h"
-#include "plan/state_ttl.h"
 
 namespace lockstep {
 namespace {
@@ -121,8 +120,7 @@ class PhysicalPlanner {
     for (SharedOperator* shared : ordered_operators_) {
       const ReplacedNode& node = shared->node;
       if (node.depth != depth) continue;
-      const bool needs_ticks = node.mode == ExecutionMode::kReferenceSubtree ? ContainsStateTtl(*node.logical)
-                                                                             : GetStateTtl(*node.logical) != 0;
+      const bool needs_ticks = NeedsTicks(node);
       operator_scans_ =
           IsAppendOrder(node) ? ListScanWatermarks(*node.logical, needs_ticks) : std::vector<ScanWatermark>();
       operator_identity_ = GetOperatorIdentity(node);

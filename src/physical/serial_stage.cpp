@@ -281,7 +281,9 @@ std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, boo
                                               : CreateIntervalJoin(node, keeps_timer_order, pages);
 }
 
-bool HasNativeStage(const LogicalNode& node) { return !IsStateful(node) || IsSerialJoin(node); }
+bool HasNativeStage(const LogicalNode& node) {
+  return !IsStateful(node) || (IsSerialJoin(node) && !DeduplicatesByArrival(node));
+}
 
 std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native,
                                                const std::shared_ptr<PageAllocator>& pages) {

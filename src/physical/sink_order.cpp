@@ -15,6 +15,7 @@ namespace {
 struct RankColumns {
   std::vector<int> columns;
   std::optional<WindowSpec> window;
+  bool uses_watermark = false;  // The row's watermark ranks it instead.
 };
 
 RankColumns FindRankColumns(const LogicalNode& node) {
@@ -38,6 +39,7 @@ RankColumns FindRankColumns(const LogicalNode& node) {
   }
   if (const auto* join = std::get_if<TemporalJoinNode>(&operation)) return {{join->left_time_column}};
   if (const auto* over = std::get_if<OverAggregateNode>(&operation)) return {{over->time_column}};
+  if (DeduplicatesByArrival(node)) return {.uses_watermark = true};
   if (const auto* deduplicate = std::get_if<DeduplicateNode>(&operation)) return {{deduplicate->time_column}};
   const AttachedWindow* window = FindAttachedWindow(node, 0);
   LOCKSTEP_CHECK(window != nullptr, "no column ranks the results of {}", DescribeNode(node));
@@ -52,6 +54,8 @@ class RankTransform final : public Transform {
     auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, input.row_count);
     const std::span ranks(column->mutable_data<int64_t>(), input.row_count);
     std::ranges::fill(ranks, kMinWatermark);
+    if (rank_.uses_watermark && !ranks.empty())
+      std::copy_n(input.order.watermarks->data<int64_t>(), ranks.size(), ranks.begin());
     for (const int index : rank_.columns) {
       const Column& times = *input.columns.at(index);
       for (size_t row = 0; row < input.row_count; ++row) {
@@ -104,7 +108,9 @@ bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index) {
   // The tables of each branch, and the delay of its joins. Two versions of a query usually have the same.
   std::set<std::pair<std::set<int>, int64_t>> inputs;
   for (const LogicalNode* branch : branches) {
-    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch)) return false;
+    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch) ||
+        DeduplicatesByArrival(*branch))
+      return false;
     const std::vector<const LogicalNode*> scans = CollectScans(*branch);
     std::set<int> table_indexes;
     for (const LogicalNode* scan : scans) table_indexes.insert(std::get<ScanNode>(scan->operation).table->table_index);

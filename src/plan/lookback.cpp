@@ -114,7 +114,7 @@ class LookbackTracer {
   }
 
   void operator()(const DeduplicateNode& deduplicate) const {
-    RequiredRows rows = ChangeColumn(rows_, 0, deduplicate.time_column);
+    RequiredRows rows = deduplicate.time_column < 0 ? rows_ : ChangeColumn(rows_, 0, deduplicate.time_column);
     rows.lookback.unbounded_operator = "a deduplication";
     TraceInputs(rows);
   }

@@ -17,9 +17,16 @@ bool ContainsStatefulNode(const LogicalNode& node);
 // Whether the node forms sessions itself.
 bool IsSessionNode(const LogicalNode& node);
 
-// Whether the node is an interval join or a temporal join, which need every watermark of their inputs.
+// Whether the node is a DeduplicateNode without a time column. It emits each key's first row as soon as that arrives.
+inline bool DeduplicatesByArrival(const LogicalNode& node) {
+  const auto* deduplicate = std::get_if<DeduplicateNode>(&node.operation);
+  return deduplicate != nullptr && deduplicate->time_column < 0;
+}
+
+// Whether the node is an interval join or a temporal join, which need every watermark of their inputs and emit rows
+// without fire times. A deduplication by arrival does too, and counts as an anti join with its own earlier rows.
 inline bool IsSerialJoin(const LogicalNode& node) {
-  return HasOperation<IntervalJoinNode>(node) || HasOperation<TemporalJoinNode>(node);
+  return HasOperation<IntervalJoinNode>(node) || HasOperation<TemporalJoinNode>(node) || DeduplicatesByArrival(node);
 }
 
 // Whether a timer of the node can emit a row at or behind its watermark. Its rows then carry watermarks.

@@ -100,7 +100,7 @@ class NodePrinter {
   std::string operator()(const DeduplicateNode& deduplicate) const {
     const int64_t ttl_ms = deduplicate.state_ttl_ms.value_or(0);
     return fmt::format("Deduplicate by {} keep first on {}{}", FormatColumns(deduplicate.key_columns),
-                       FormatColumn(deduplicate.time_column),
+                       deduplicate.time_column < 0 ? "arrival" : FormatColumn(deduplicate.time_column),
                        ttl_ms != 0 ? fmt::format(" with a TTL of {} ms", ttl_ms) : "");
   }
 

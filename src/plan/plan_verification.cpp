@@ -64,7 +64,8 @@ class NodeVerifier {
   }
 
   void operator()(const DeduplicateNode& deduplicate) const {
-    VerifyTimeAndKeys(deduplicate);
+    if (deduplicate.time_column >= 0) VerifyTime(deduplicate.time_column);
+    GetColumns(deduplicate.key_columns);
     VerifyShape(1, input_);
   }
 

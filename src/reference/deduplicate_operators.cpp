@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "plan/node_kinds.h"
 #include "plan/state_ttl.h"
 #include "reference/operator_factories.h"
 #include "reference/per_window_operator.h"
@@ -89,6 +90,9 @@ class KeepFirstDeduplicate final : public StatefulOperator {
   }
 
   void RemoveExpiredKeys() {
+    // A key from before the first finite clock takes that clock.
+    while (GetClock() != kMinWatermark && keys_by_emission_clock_.contains(kMinWatermark))
+      keys_by_emission_clock_.emplace(GetClock(), std::move(keys_by_emission_clock_.extract(kMinWatermark).mapped()));
     for (auto entry = keys_by_emission_clock_.begin();
          entry != keys_by_emission_clock_.end() && Int128{entry->first} + ttl_ms_ <= GetClock();
          entry = keys_by_emission_clock_.erase(entry)) {
@@ -107,9 +111,14 @@ class KeepFirstDeduplicate final : public StatefulOperator {
   }
 
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
-    if (GetTime(row) < watermark()) return collector.ReportLateRow(Lateness::kDropped);
+    const bool is_by_arrival = DeduplicatesByArrival(node());
+    if (!is_by_arrival && GetTime(row) < watermark()) return collector.ReportLateRow(Lateness::kDropped);
     const Row key = SelectColumns(row, deduplicate_.key_columns);
     if (emitted_keys_.contains(key)) return;
+    if (is_by_arrival) {
+      AddEmittedKey(key, GetClock());
+      return collector.Emit(row, /*firing=*/nullptr);
+    }
     if (const auto candidate = candidates_.find(key); candidate != candidates_.end()) {
       if (GetTime(row) >= GetTime(candidate->second)) return;
       const auto timer = timers_.find(GetTimer(candidate->second));

@@ -191,6 +191,11 @@ TEST(Refusals, Statements) {
           {"^INSERT INTO results SELECT id, tag FROM bids", "add a CAST"},
           {"^INSERT INTO results (tag) SELECT tag FROM bids", "omits 'id'"},
           {"^INSERT INTO results SELECT qty, CAST(clock AS STRING) FROM bids", "PROCTIME"},
+          {"^INSERT INTO results SELECT qty, CAST(clock AS STRING) FROM bids QUALIFY ROW_NUMBER() OVER (ORDER BY "
+           "clock) = 1",
+           "PROCTIME"},
+          {"INSERT INTO results SELECT qty, tag FROM bids QUALIFY ^ROW_NUMBER() OVER (ORDER BY clock) <= 2",
+           "can only keep the first row"},
           {"INSERT INTO ^tumbled SELECT qty, tag FROM bids", "is a view"},
           {"CREATE TABLE ^bids (x INT)", "already exists"},
           {"CREATE TABLE t (x INT, ^x INT)", "two columns"},

@@ -85,7 +85,9 @@ class ChainBuilder(ViewList):
         ttl_ms = self.random.choice((0, 0, 1, 1000, 3000, 10_000))
         self.operators.update(["state TTL"] if ttl_ms else [])
         hint = f"/*+ STATE_TTL('{source}' = '{ttl_ms} ms') */"
-        ranked = f"SELECT {hint} *, ROW_NUMBER() OVER (PARTITION BY k, MOD(n, 9) ORDER BY ts) AS r FROM {source}"
+        order = self.random.choice(("ts", "ts", "PROCTIME()"))
+        self.operators.add(f"deduplication by {order}")
+        ranked = f"SELECT {hint} *, ROW_NUMBER() OVER (PARTITION BY k, MOD(n, 9) ORDER BY {order}) AS r FROM {source}"
         return self.add_view(f"SELECT k, n, ts FROM ({ranked}) WHERE r = 1")
 
     def add_interval_join(self, source: str) -> str:

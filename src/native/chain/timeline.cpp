@@ -32,7 +32,9 @@ class DiscardingTransform final : public Transform {
 class TimelineOperator final : public Operator {
  public:
   TimelineOperator(std::vector<WatermarkNode> nodes, const std::map<int, int>& partition_counts)
-      : tree_(std::move(nodes)), entry_columns_(kFirstWatermarkColumn + tree_.nodes().size()) {
+      : tree_(std::move(nodes)),
+        tick_clocks_(tree_.nodes().size(), kMinWatermark),
+        entry_columns_(kFirstWatermarkColumn + 2 * tree_.nodes().size()) {
     for (const auto& [table_index, count] : partition_counts) tables_.try_emplace(table_index, count);
   }
 
@@ -57,7 +59,7 @@ class TimelineOperator final : public Operator {
     ByteWriter bytes(header);
     bytes.Write(has_started_);
     bytes.Write(next_entry_number_);
-    bytes.Write(tick_clock_);
+    for (const int64_t clock : tick_clocks_) bytes.Write(clock);
     bytes.Write(cause_.kind);
     bytes.Write(cause_.order_key);
     for (const auto& [table_index, partitions] : tables_) {
@@ -73,7 +75,7 @@ class TimelineOperator final : public Operator {
     ByteReader reader(block.header);
     has_started_ = reader.Read<uint8_t>() != 0;
     next_entry_number_ = reader.Read<int64_t>();
-    tick_clock_ = reader.Read<int64_t>();
+    for (int64_t& clock : tick_clocks_) clock = reader.Read<int64_t>();
     cause_ = {reader.Read<Cause::Kind>(), reader.Read<OrderKey>()};
     for (auto& [table_index, partitions] : tables_) {
       for (size_t index = 0, count = reader.ReadVarint(); index < count; ++index)
@@ -103,8 +105,7 @@ class TimelineOperator final : public Operator {
       partitions.SetWatermark(GetPartitionIndex(get_field(0)), get_field(1));
       RaiseScans(table_index, partitions.GetMinimum());
     } else if (get_field(2) == kTickIndex) {
-      const int64_t clock = std::max(GetClock(), get_field(3));
-      if (std::exchange(tick_clock_, clock) != clock) AddEntry();
+      RaiseClocks(table_index, get_field(3));
     } else if (get_field(2) < 0) {
       RaiseScans(table_index, get_field(1));
     } else if (tree_.RaiseFloor(get_field(2), get_field(3))) {
@@ -118,16 +119,29 @@ class TimelineOperator final : public Operator {
     }
   }
 
-  int64_t GetClock() const {
-    return tick_clock_ != kMinWatermark ? tick_clock_ : tree_.GetWatermark(tree_.root_index());
+  void RaiseClocks(int table_index, int64_t tick_time) {
+    bool has_changed = false;
+    for (size_t index = 0; index < tick_clocks_.size(); ++index) {
+      if (!std::ranges::binary_search(tree_.nodes()[index].table_indexes, table_index)) continue;
+      const int64_t clock = std::max(GetClock(index), tick_time);
+      has_changed |= std::exchange(tick_clocks_[index], clock) != clock;
+    }
+    if (has_changed) AddEntry();
+  }
+
+  int64_t GetClock(size_t node_index) const {
+    return tick_clocks_[node_index] != kMinWatermark ? tick_clocks_[node_index] : tree_.GetWatermark(node_index);
   }
 
   void AddEntry() {
     const auto& [rank, partition_id, position] = cause_.order_key;
     auto column = entry_columns_.begin();
-    for (const int64_t field : {next_entry_number_++, int64_t{cause_.kind}, rank, partition_id, position, GetClock()})
+    for (const int64_t field : {next_entry_number_++, int64_t{cause_.kind}, rank, partition_id, position})
       column++->push_back(field);
-    for (size_t index = 0; index < tree_.nodes().size(); ++index) column++->push_back(tree_.GetWatermark(index));
+    for (size_t index = 0; index < tree_.nodes().size(); ++index) {
+      column++->push_back(tree_.GetWatermark(index));
+      column++->push_back(GetClock(index));
+    }
   }
 
   void EmitEntries(OperatorOutput& output) {
@@ -142,8 +156,8 @@ class TimelineOperator final : public Operator {
   std::map<int, TableWatermark> tables_;  // By table index. Only for watermark order.
   bool has_started_ = false;
   int64_t next_entry_number_ = 0;
-  int64_t tick_clock_ = kMinWatermark;  // Until the first tick.
-  Cause cause_;                         // The greatest so far.
+  std::vector<int64_t> tick_clocks_;  // By node index; kMinWatermark until its first tick.
+  Cause cause_;                       // The greatest so far.
   std::vector<std::vector<int64_t>> entry_columns_;
 };
 

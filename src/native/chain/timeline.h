@@ -12,12 +12,12 @@
 // can give each row its rank and the watermark that it meets in the reference (journal/operator-chains.md).
 namespace lockstep {
 
-// The BIGINT columns of a timeline entry. One column for each WatermarkNode follows, with its input watermark.
+// The BIGINT columns of a timeline entry. Two columns for each WatermarkNode follow: its input watermark, and the
+// clock of its state TTL.
 enum TimelineColumn : int {
   kEntryNumberColumn,
-  kCauseColumn,                     // The four fields of a Cause. The records up to it precede the entry.
-  kClockColumn = kCauseColumn + 4,  // For the root's state TTL.
-  kFirstWatermarkColumn,
+  kCauseColumn,  // The four fields of a Cause. The records up to it precede the entry.
+  kFirstWatermarkColumn = kCauseColumn + 4,
 };
 
 // Keeps the greatest order key of each batch of a table's rows, as the fields of a Cause.

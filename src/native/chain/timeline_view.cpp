@@ -23,9 +23,10 @@ void TimelineView::AddReports(const Batch& entries, const Batch& progress) {
     causes_.push_back(ReadCause(std::span(entries.columns).subspan(kCauseColumn), row));
     for (size_t index = 0; index < watermarks_.size(); ++index) {
       const size_t node_index = index < producers_.size() ? producers_[index].node_index : node_index_;
-      const size_t column = index == producers_.size() ? size_t{kClockColumn} : kFirstWatermarkColumn + node_index;
+      const size_t column = kFirstWatermarkColumn + 2 * node_index + (index == producers_.size());
       watermarks_[index].push_back(entries.columns[column]->data<int64_t>()[row]);
     }
+    if (first_clock_ == kMinWatermark) first_clock_ = GetClock(number);
   }
   for (size_t row = 0; row < progress.row_count; ++row) {
     int64_t& watermark = reported_watermarks_.at(progress.columns[0]->data<int64_t>()[row]);
@@ -73,6 +74,7 @@ void TimelineView::MarkApplied(int64_t entry_number) {
 
 void TimelineView::Encode(ByteWriter writer) const {
   writer.Write(applied_number_);
+  writer.Write(first_clock_);
   for (const int64_t watermark : reported_watermarks_) writer.Write(watermark);
   writer.WriteVarint(causes_.size());
   for (const Cause& cause : causes_) {
@@ -88,6 +90,7 @@ void TimelineView::Decode(ByteReader& reader) {
   const int64_t previous_number = std::exchange(applied_number_, reader.Read<int64_t>());
   LOCKSTEP_CHECK(previous_number == -1 || previous_number == applied_number_,
                  "shards at the timeline entries {} and {} cannot merge", previous_number, applied_number_);
+  first_clock_ = reader.Read<int64_t>();
   for (int64_t& watermark : reported_watermarks_) watermark = reader.Read<int64_t>();
   causes_.resize(reader.ReadVarint());
   for (Cause& cause : causes_) cause = {reader.Read<Cause::Kind>(), reader.Read<OrderKey>()};

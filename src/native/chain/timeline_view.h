@@ -51,6 +51,7 @@ class TimelineView {
   // The clock of a state TTL after the entry, and after the one that fires the operator's timers of `fire_time`.
   int64_t GetClock(int64_t entry_number) const { return watermarks_.end()[-2][entry_number - applied_number_]; }
   int64_t GetFiringClock(int64_t fire_time) const { return GetClock(FindOwnFiringEntry(fire_time).value()); }
+  int64_t first_clock() const { return first_clock_; }  // The first that exceeds kMinWatermark, once it is known.
   std::optional<int64_t> FindOwnFiringEntry(int64_t fire_time) const {
     return FindFiringEntry(watermarks_.size() - 1, fire_time);
   }
@@ -71,6 +72,7 @@ class TimelineView {
   std::vector<ChainProducer> producers_;
   int64_t applied_number_ = -1;
   int64_t complete_number_ = -1;
+  int64_t first_clock_ = kMinWatermark;
   std::deque<Cause> causes_;
   std::vector<std::deque<int64_t>> watermarks_;  // Each producer's, the clock, and the operator's.
   std::vector<int64_t> reported_watermarks_;     // By producer index.

@@ -260,9 +260,7 @@ class KeepFirstOperator final : public Operator {
     if (key_runs_.IsEmpty() || times.empty()) return times;
     EntryBuffer keys;
     keys.AddRows({times.size(), keys_.ExportKeyRange(first_slot, keys_.size())}, deduplicate_.key_columns.size());
-    std::vector<RunProbe> probes;
-    probes.reserve(keys.size());
-    keys.VisitEntries([&](const RunEntry& entry) { probes.push_back({entry.hash, entry.key}); });
+    const std::vector<RunProbe> probes = CreateProbes(keys);
     key_runs_.ProbeKeys(probes, [&](size_t index, const RunEntry& entry) {
       times[index] = entry.value.empty() ? entry.expiry_time : kMinWatermark;
     });

@@ -174,6 +174,13 @@ class SelectBinder {
     return grouping_.BindTerm(syntax, output_binder_);
   }
 
+  bool IsProcessingTimeKey(const SyntaxExpression& syntax) {
+    if (syntax.function_name == "PROCTIME") return syntax.arguments.empty();
+    const ExpressionPtr key = group_binder_.Bind(syntax);
+    return IsColumn(*key) && key->column_index < relation_->column_count() && !grouping_.IsAggregating() &&
+           IsProcessingTime(*relation_, key->column_index);
+  }
+
   ExpressionPtr BindRank(const SyntaxExpression& call) {
     if (!call.arguments.empty() || call.filter)
       throw PlanError(call.location, "ROW_NUMBER takes no argument and no FILTER");
@@ -184,6 +191,11 @@ class SelectBinder {
     std::string identity;
     for (const ExpressionPtr& key : rank.keys) identity += ToString(*key) + ",";
     for (const SyntaxSortKey& key : window.sort_keys) {
+      if (window.sort_keys.size() == 1 && !key.is_descending && IsProcessingTimeKey(*key.expression)) {
+        rank.sorts_by_arrival = true;
+        rank.order = {{MakeBigIntLiteral(0)}};
+        break;
+      }
       rank.order.push_back({group_binder_.Bind(*key.expression), key.is_descending, key.has_nulls_first});
       identity +=
           fmt::format("{} {} {},", ToString(*rank.order.back().expression), key.is_descending, key.has_nulls_first);

@@ -58,7 +58,7 @@ Versions FindVersions(const RelationPtr& relation, SqlLocation location) {
   }
   if (const auto* rank = std::get_if<RankRelation>(&relation->operation);
       rank != nullptr && rank->first_rank == 1 && rank->last_rank == 1 && rank->order.size() == 1 &&
-      !rank->keys.empty()) {
+      !rank->keys.empty() && !rank->sorts_by_arrival) {
     const RankKey& order = rank->order[0];
     Versions versions{relation,
                       {.right_time = order.expression, .primary_key = rank->keys, .keeps_last = order.is_descending}};

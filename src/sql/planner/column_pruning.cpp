@@ -193,10 +193,13 @@ RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& co
   for (const ExpressionPtr* expression : CollectExpressions(operation)) {
     std::ranges::copy(CollectColumns(**expression), std::inserter(read_columns, read_columns.end()));
   }
+  const auto keep_column = [&](int column) {
+    if (!IsProcessingTime(*relation->inputs[0], column)) read_columns.insert(column);
+  };
   if (rank != nullptr && rank->selected_columns) {
-    read_columns.insert(rank->selected_columns->begin(), rank->selected_columns->end());
+    std::ranges::for_each(*rank->selected_columns, keep_column);
   } else if (rank != nullptr) {
-    for (int column = 0; column < forwarded_count; ++column) read_columns.insert(column);
+    for (int column = 0; column < forwarded_count; ++column) keep_column(column);
   }
   const std::vector<int> input_columns(read_columns.begin(), read_columns.end());
   for (ExpressionPtr* expression : CollectExpressions(operation)) {

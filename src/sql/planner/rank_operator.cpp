@@ -71,9 +71,13 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   const ExpressionPtr end = input.FindRole(keys, WindowRole::kEnd);
   const bool has_window = start && end;
   if (has_window) input.RequireVariableBounds(keys, "ROW_NUMBER", location);
+  if (rank.sorts_by_arrival && (has_window || rank.last_rank != 1)) {
+    throw PlanError(location,
+                    "a ROW_NUMBER by PROCTIME() can only keep the first row, without a window; sort by an event time");
+  }
   const RankKey& first_key = rank.order[0];
   const bool sorts_by_event_time = rank.order.size() == 1 && input.GetTraits(*first_key.expression).is_event_time;
-  const bool deduplicates = rank.last_rank == 1 && sorts_by_event_time;
+  const bool deduplicates = rank.last_rank == 1 && (sorts_by_event_time || rank.sorts_by_arrival);
   const bool is_updating = !has_window && (!deduplicates || first_key.is_descending);
   if (is_updating) ValidateUpdatingRank(rank, input, location);
 

@@ -238,6 +238,18 @@ bool HasNotNullArgument(const AggregateTerm& term, const RelationColumns& column
   return term.is_argument_not_null.value_or(IsNotNull(*term.argument, columns));
 }
 
+bool IsProcessingTime(const Relation& relation, int column) {
+  const RelationOperation& operation = relation.operation;
+  if (const auto* scan = std::get_if<ScanRelation>(&operation))
+    return scan->stored_indexes[column] == ScanRelation::kProcessingTime;
+  if (const auto* project = std::get_if<ProjectRelation>(&operation)) {
+    const Expression& expression = *project->expressions[column];
+    return IsColumn(expression) && IsProcessingTime(*relation.inputs[0], expression.column_index);
+  }
+  return (std::holds_alternative<FilterRelation>(operation) || std::holds_alternative<UnionRelation>(operation)) &&
+         std::ranges::all_of(relation.inputs, [&](const auto& input) { return IsProcessingTime(*input, column); });
+}
+
 Schema MakeWindowColumns(TypeKind time_kind) {
   const DataType bound_type{TypeKind::kTimestamp, 3};
   return {{"window_start", bound_type}, {"window_end", bound_type}, {"window_time", {time_kind, 3}}};

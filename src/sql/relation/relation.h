@@ -26,7 +26,7 @@ struct RelationColumn {
 using RelationColumns = std::vector<RelationColumn>;
 
 struct ScanRelation {
-  // A column that PROCTIME() reads. A table may declare it, but no query may use it.
+  // A column that PROCTIME() reads. A deduplication may sort by it, but no query may use its value.
   static constexpr int kProcessingTime = -1;
 
   TablePtr table;
@@ -99,6 +99,7 @@ struct RankRelation {
   // If its select list computes other values too: the input columns that the list reads, before any pruning.
   std::optional<std::vector<int>> selected_columns;
   std::optional<int64_t> hinted_ttl_ms;
+  bool sorts_by_arrival = false;  // By ascending PROCTIME(). `order` then has a constant.
 };
 
 // Appends the terms. Each of its expressions is a column.
@@ -174,6 +175,9 @@ inline bool OutputsRightSide(JoinType type) { return type != JoinType::kSemi && 
 inline bool IsSameWindow(const WindowSpec& left, const WindowSpec& right) {
   return left.kind == right.kind && left.size == right.size && left.step == right.step && left.offset == right.offset;
 }
+
+// Whether `column` is a table's PROCTIME() column, through projections, filters and unions.
+bool IsProcessingTime(const Relation& relation, int column);
 
 // window_start, window_end and window_time for an event time of kind `time_kind`.
 Schema MakeWindowColumns(TypeKind time_kind);

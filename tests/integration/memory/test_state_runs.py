@@ -15,6 +15,9 @@ JOINED_BIDS = (
 )
 QUERIES = {
     "deduplication": FIRST_BIDS,
+    "deduplication_by_arrival": FIRST_BIDS.replace("event_time", "PROCTIME()").replace(
+        "SELECT", "SELECT /*+ STATE_TTL('bid' = '45 s') */"
+    ),
     "inner_join": JOINED_BIDS.format("INNER"),
     "full_join": JOINED_BIDS.format("FULL"),
     "temporal_join": "SELECT a.bid_id, b.fraud_score FROM bid a LEFT JOIN last_loss "
