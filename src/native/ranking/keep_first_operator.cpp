@@ -93,7 +93,11 @@ class KeepFirstOperator final : public Operator {
       if (rows.size() >= kMaxEmittedRowCount) EmitRows(rows, fire_times, output);
     }
     EmitRows(rows, fire_times, output);
-    if (store_.size() >= 2 * current_count_ + kMinCompactedRowCount) RemoveObsoleteRows();
+    if (store_.size() >= 2 * current_count_ + kMinCompactedRowCount) {
+      RemoveObsoleteRows();
+      // It would otherwise be copied four times until the next compaction.
+      if (!ShouldFlushTable(*pages_, 8 * GetTableBytes(), 0)) store_.Reserve(GetGrownCapacity(2 * store_.size()));
+    }
     if (HasTtl()) AdvanceExpiry();
     FlushTableIfNeeded();
   }
