@@ -54,6 +54,7 @@ double PredictUtilization(const MeasuredNode& node, const Utilization& utilizati
 std::vector<double> PlanKeyGroupFactors(const std::vector<MeasuredNode>& nodes,
                                         const std::vector<Utilization>& utilizations) {
   std::vector<double> factors;
+  factors.reserve(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index)
     factors.push_back(nodes[index].key_group_factor / std::max(utilizations[index].total, kMinUtilization));
   const double median_factor = ComputeMedian(factors);
