@@ -44,6 +44,8 @@ class FlinkJob:
             "pipeline.object-reuse": str(is_timed).lower(),
             "restart-strategy.type": "none",
         }
+        if is_timed:  # The default storage holds only 5 MB of each task's state.
+            options["execution.checkpointing.dir"] = (sql_path.parent / "flink-checkpoints").resolve().as_uri()
         if savepoint is not None:
             options["execution.state-recovery.path"] = savepoint
         directories = [run_installer("install_flink.sh") / "stock"]
