@@ -142,6 +142,10 @@ class JdbcPublisher final : public SinkPublisher {
     if (unit.segment_loaders.empty()) return;
     RecordCheckpoint(unit.checkpoint_id);
     int part_index = 0;
+    std::vector<std::future<void>> previous_writes;
+    const auto finish_previous_writes = [&] {
+      for (std::future<void>& write : std::exchange(previous_writes, {})) write.get();
+    };
     for (auto loader = unit.segment_loaders.begin(); loader != unit.segment_loaders.end();) {
       std::vector<std::string> parts;
       size_t byte_count = 0;
@@ -152,13 +156,17 @@ class JdbcPublisher final : public SinkPublisher {
       const bool is_divisible = unit.has_partition_keys || sink_->key_columns.empty();
       if (is_divisible) parts = SplitIntoParts(std::move(parts), byte_count, unit.has_partition_keys);
       const std::launch policy = is_divisible && parts.size() > 1 ? std::launch::async : std::launch::deferred;
+      if (!sink_->key_columns.empty()) finish_previous_writes();  // The rows of one key must keep their order.
       std::vector<std::future<void>> writes;
       writes.reserve(parts.size());
-      for (const std::string& lines : parts) {
-        writes.push_back(std::async(policy, [&, index = part_index++] { PublishPart(unit, index, lines); }));
+      for (std::string& part : parts) {
+        writes.push_back(std::async(
+            policy, [&, index = part_index++, lines = std::move(part)] { PublishPart(unit, index, lines); }));
       }
-      for (std::future<void>& write : writes) write.get();
+      finish_previous_writes();
+      previous_writes = std::move(writes);
     }
+    finish_previous_writes();
   }
 
  private:
