@@ -8,7 +8,7 @@ using enum pb::FieldDescriptor::CppType;
 using pb::Reflection;
 
 template <typename T>
-T GetValueOr(const Value& value, T default_value = {}) {
+T GetValueOr(const Value& value, const T& default_value = {}) {
   return value.IsNull() ? default_value : value.Get<T>();
 }
 
