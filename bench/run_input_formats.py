@@ -14,9 +14,9 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pyarrow
-import pyarrow.json
-import pyarrow.parquet
+import pyarrow  # type: ignore[import-untyped]
+import pyarrow.json  # type: ignore[import-untyped]
+import pyarrow.parquet  # type: ignore[import-untyped]
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 

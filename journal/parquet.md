@@ -29,11 +29,25 @@ Vireo, 5 million bids in 256 files that PyArrow wrote with its defaults, 4 threa
 | Parquet, readers beyond their share decoded into the spill file, limit of 512 MiB | 8.1 | 335 MB |
 
 So Parquet costs about twice as much as JSON, and the goal was less. With every file open, the profile has 23% in the kernel, 36% in Arrow (Snappy 10%, expanding
-string dictionaries 5%) and 17% in libc and jemalloc. Next: read flat columns through `parquet::ColumnReader` straight into `Column`s, with strings that point into one copy of each
-dictionary, and reuse page buffers between files.
+string dictionaries 5%) and 17% in libc and jemalloc.
 
 One run of `bench/run_connectors.py` with 1.5 million bids, on the same loaded machine: JSON to Parquet took 1.30 CPU-s per million rows beside Flink's 9.83, and Parquet to
 JSON 1.95 beside 15.34.
+
+## Flat columns without Arrow's arrays
+
+Reading and decoding a bid took about 150 ns from JSON and 550 ns from Parquet, of which Snappy alone had about 170. `FlatColumnReader` takes pages from Arrow, and decodes levels,
+dictionaries and plain values itself. Nested, BOOLEAN, INT96 and delta-encoded columns stay with Arrow. All figures are from a loaded machine, with 32 files and 3 threads.
+
+| Step | Result |
+|---|---|
+| Before: single profiles of 6 million bids | Parquet took 1.40 and 1.65 times the CPU time of JSON. |
+| `FlatColumnReader` with the system's Snappy: 3 alternating runs of 8 million bids, with equal rows | 0.795, 0.778 and 0.762 CPU-s per million, beside JSON's 0.699, 0.650 and 0.774. The ratio of the medians is 1.11. |
+| Snappy alone, on a page of UUIDs, in ns for each value | Arrow's 70, the system's 38 to 53, and a decoder of our own 34, which was not kept. |
+| A row hash with one multiplication instead of `HashKeys` | 166 samples fell to 129, of 6,200. Not kept. |
+
+The goal of less than JSON is still missed, and 256 files were not measured again. What remains is Snappy, cache misses in dictionaries of up to 1 MB that PyArrow
+builds even for unique values, and the first touch of several MB for each open file. Next: free a dictionary once its column has fallen back to plain pages, and read pages without the buffered stream's copy.
 
 ## Wrong guesses
 

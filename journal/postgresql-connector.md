@@ -31,7 +31,16 @@ Lockstep had 8 sessions to Flink's 4. So these do not show whether the goal of t
 | Upsert | 13.9 and 19.2 s | 2.71 and 20.37 |
 | Source | 3.7 and 17.5 s | 3.36 and 7.82 |
 
-Upserts are probably no faster than Flink's. Next: try a plain COPY under a savepoint first, since the keys of a new window are rarely in the table.
+Two later changes, as wall times of a whole job with a million rows, alternating on a loaded machine with the database in memory:
+
+| Version | Append, s | Upsert, s |
+|---|---|---|
+| Before | 1.68, 1.39, 1.43 | 4.89, 4.72, 4.83 |
+| A plain COPY under a savepoint first, until one is rejected | 1.38, 1.40, 1.49 | 2.86, 2.65, 2.56 |
+| Also loading the next round during the writes, and no barrier between rounds of appends | 1.14, 1.26, 1.27 | 2.45, 2.56, 2.87 |
+
+Twice Flink's rate is still not shown. Single runs of `bench/run_connectors.py` with 2 million rows and 8 sessions each, at loads from 40 to 160, gave in million rows per second:
+appends 0.55 beside Flink's 0.40 and, after the second change, 0.46 beside 0.15; upserts 0.23 beside 0.14. Flink's own rate varied more than the ratio in question.
 
 ## Upserts
 
@@ -44,7 +53,11 @@ the rule of `upsert-kafka` that the key must identify a window. `verify` release
 |---|---|
 | The partition's descriptor | Needs no other change, but every checkpoint would repeat the rows. |
 | A copy in the database | Needs CREATE on a source, fails on a replica, and leaves the store incomplete. |
-| Objects in the store, named by content | Chosen. A repeated listing of an unchanged table adds nothing. Nothing deletes them yet, so each start that fails before its first checkpoint can leave a copy of a changed table. |
+| Objects in the store, named by content | Chosen. A repeated listing of an unchanged table adds nothing. |
+
+A key that is only a hash can never be deleted safely: another job, or a later listing, may have found the object and rely on it. Keys now start with the job and the checkpoint that
+the listing continues. A saved checkpoint deletes the unreferenced keys below its own id, which no later listing can produce, so a deletion may run arbitrarily late.
+The first version did that at a definition's first checkpoint, and missed a restart that copies the table again without an edit. It runs at each attempt's first checkpoint, and when a job ends.
 
 ## Wrong guesses
 

@@ -53,13 +53,12 @@ bool FlatColumnReader::CanRead(const parquet::ColumnDescriptor& descriptor, cons
 
 FlatColumnReader::FlatColumnReader(std::unique_ptr<parquet::PageReader> pages, bool decompresses_snappy,
                                    const parquet::ColumnDescriptor& descriptor,
-                                   std::shared_ptr<arrow::DataType> stored_type, Field field)
+                                   const std::shared_ptr<arrow::DataType>& stored_type, Field field)
     : pages_(std::move(pages)),
       decompresses_snappy_(decompresses_snappy),
       descriptor_(descriptor),
       // A file has 4 bytes for each narrower integer.
-      stored_type_(arrow::is_integer(*stored_type) && stored_type->byte_width() < 4 ? arrow::int32()
-                                                                                    : std::move(stored_type)),
+      stored_type_(arrow::is_integer(*stored_type) && stored_type->byte_width() < 4 ? arrow::int32() : stored_type),
       field_(std::move(field)),
       value_size_(GetValueSize(descriptor)) {}
 

@@ -11,14 +11,14 @@
 namespace lockstep {
 
 // Reads one row group of a top-level column with the plain or dictionary encoding. It has the results of Arrow's
-// reader and ImportScalars, and is several times as fast (journal/parquet.md). Throws JobError or ParquetException.
+// reader and ImportScalars, and is about twice as fast (journal/parquet.md). Throws JobError or ParquetException.
 class FlatColumnReader {
  public:
   static bool CanRead(const parquet::ColumnDescriptor& descriptor, const parquet::ColumnChunkMetaData& chunk);
 
   // If `decompresses_snappy`, `pages` returns the bytes as they are stored.
   FlatColumnReader(std::unique_ptr<parquet::PageReader> pages, bool decompresses_snappy,
-                   const parquet::ColumnDescriptor& descriptor, std::shared_ptr<arrow::DataType> stored_type,
+                   const parquet::ColumnDescriptor& descriptor, const std::shared_ptr<arrow::DataType>& stored_type,
                    Field field);
 
   ColumnPtr ReadRows(size_t row_count);

@@ -63,7 +63,7 @@ void RunDecoder::StartRun() {
   const auto header = static_cast<uint32_t>(input_.ReadVarint());
   const size_t length = header >> 1;
   if (header % 2 == 0) {
-    repeated_value_ = ExtractBits(input_.ReadBytes((bit_width_ + 7) / 8).data(), 0, bit_width_);
+    repeated_value_ = ExtractBits(input_.ReadBytes((bit_width_ + 7) / 8).begin(), 0, bit_width_);
     packed_bytes_ = nullptr;
     unread_count_ = length;
     return;
