@@ -15,6 +15,18 @@ killed job, and with one that of a stopped job.
 | When to drain | Only if the held checkpoint refuses the edit | Always. A drain waits for every sink and rolls every file, so one slow sink would prevent all edits. |
 | An edit that cannot run | It is refused before the hold: the leader lists the sources and claims the new sinks first. | Reverting after a failure. An unreachable new broker is no failure, and would stop all queries for as long as it lasts. |
 
+## Measurements
+
+`bench/run_live_edit.py` on five nodes with a checkpoint every second. The first edit adds a query and replaces two; the second removes the added one with its sink.
+
+| Run | Pause without an edit | First edit | Second edit | Check |
+|---|---|---|---|---|
+| 200,000 events/s, load average over 90 on 32 cores | 2.76 s | 0.89 s | 0.51 s | Timed out |
+| 40,000 events/s, likewise | 2.05 s | 2.88 s | 0.26 s | 58,048 rows equal the reference's |
+
+Such runs cannot show the target of 1 s, since the job pauses longer without an edit. In the first, 0.1 to 0.35 s passed from each admission to the new attempt, and 1.1 to 1.5 s more to its first checkpoint.
+Untried: compiling the plan on the nodes before the hold, and requesting that checkpoint without waiting for the first output.
+
 ## Mistakes
 
 - The first version asked each sink for its destination id to tell new sinks from written ones. Kafka sinks return none, so all were claimed with a checkpoint that

@@ -71,7 +71,8 @@ void UpdateFormerVersions(const proto::Manifest& saved, const PhysicalPlan& plan
     if (index + kMaxReplayableVersionCount < versions.size() || !IsReplayable(version, saved.identity(), plan, current))
       version.clear_plan();
   }
-  EraseIf(versions, [unchanged_spec = spec](const proto::FormerVersion& version) {
+  const proto::JobSpec unchanged_spec = spec;
+  EraseIf(versions, [&](const proto::FormerVersion& version) {
     return version.record().version_end().until_window_start() <
            FindFirstReplayableWindow(unchanged_spec, version.identity().sink_index());
   });
