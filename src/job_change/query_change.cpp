@@ -331,7 +331,9 @@ class QueryChanges {
       min_time =
           std::max({min_time, spec_.queries(index).min_window_start(), FindUnfiredWindowStart(windows, watermark)});
     }
-    return FindSwitchTime(all_windows, min_time).value();
+    const std::optional<int64_t> switch_time = FindSwitchTime(all_windows, min_time);
+    LOCKSTEP_CHECK(switch_time.has_value(), "the versions of sink {} have no common boundary", sink_index);
+    return switch_time;
   }
 
   void RecordVersionEnd(int index) {
