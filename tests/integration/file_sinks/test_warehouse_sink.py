@@ -149,7 +149,7 @@ def test_a_running_job_rolls_files(kafka, driver, tmp_path, options):
         ("missing", {}, "no physical column 'missing'"),
         ("dt, dt", {}, "twice"),
         ("id, dt, hr", {}, "needs a column outside PARTITIONED BY"),
-        ("dt", {"connector": "print"}, "only for writing to the filesystem connector"),
+        ("dt", {"connector": "print"}, "only for the filesystem connector"),
         ("dt", {"sink.partition-commit.policy.kind": "metastore"}, "expected one of 'success-file'"),
         ("dt", {"sink.rolling-policy.file-size": "large"}, "expected a size"),
     ],
