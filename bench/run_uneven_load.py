@@ -17,7 +17,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from run_recovery import compute_output_digest, fetch_json, sample_results
+from engines import compute_output_digest
+from run_recovery import fetch_json, sample_results
 from server_process import LOOPBACK_HOST, find_free_port, wait_until
 from workload_definitions import PROJECT_DIRECTORY
 

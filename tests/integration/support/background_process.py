@@ -14,9 +14,9 @@ from server_process import wait_until
 class BackgroundProcess:
     """A context manager that kills the process at the end. Its children die with it."""
 
-    def __init__(self, directory, *arguments, environment=None, stdout=None, binary=BINARY):
+    def __init__(self, directory, *arguments, environment=None, stdout=None, binary=None):
         self._log_path = directory / f"{arguments[0]}-{uuid.uuid4().hex[:8]}.log"
-        command = [binary, *map(str, arguments)]
+        command = [binary or BINARY, *map(str, arguments)]
         with self._log_path.open("wb") as log:
             variables = os.environ | (environment or {})
             self.process = subprocess.Popen(command, cwd=directory, stdout=stdout or log, stderr=log, env=variables)
