@@ -135,6 +135,8 @@ class SignaturePrinter {
                        FormatAttachedWindow(join.left_window), FormatAttachedWindow(join.right_window));
   }
 
+  std::string operator()(const RegularJoinNode& /*join*/) const { return "RegularJoin"; }  // Not in format 1.
+
   std::string operator()(const IntervalJoinNode& join) const {
     return fmt::format("IntervalJoin {} left {} - right {} between {} ms and {} ms", FormatCondition(join.condition),
                        FormatColumn(join.left_time_column), FormatColumn(join.right_time_column), join.lower_bound,

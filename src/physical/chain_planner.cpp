@@ -104,9 +104,11 @@ void ChainPlanner::ConnectStep(const ReplacedNode& node, const std::vector<Chain
 void ChainPlanner::ConnectRoot(OperatorStep& step) {
   const bool has_trailing_rows = step.trailing_rows != TrailingRows::kNone;
   const int64_t ttl_ms = GetStateTtl(*root_.logical);
+  const bool is_join = HasOperation<RegularJoinNode>(*root_.logical);
   const auto create_stage = [=, create_inner = step.create_operator](OperatorContext context, TimelineView& timeline) {
     context.timeline = &timeline;
-    return CreateTimerStage(timeline, create_inner(context), has_trailing_rows, ttl_ms);
+    return is_join ? CreateClockStage(timeline, create_inner(context), has_trailing_rows)
+                   : CreateTimerStage(timeline, create_inner(context), has_trailing_rows, ttl_ms);
   };
   ConnectStep(root_, ListChainProducers(root_), step, create_stage);
 }

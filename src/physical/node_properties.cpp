@@ -123,6 +123,8 @@ std::string DescribeNodeOrderSensitivity(const LogicalNode& node) {
   if (HasOperation<IntervalJoinNode>(node))
     return "a late row of an interval join matches the rows that are still cached";
   if (HasOperation<TemporalJoinNode>(node)) return "a row of a temporal join meets only the versions that have arrived";
+  if (HasOperation<RegularJoinNode>(node) && GetStateTtl(node) != 0)
+    return "a row of a join with a TTL meets only the rows that have not expired at its arrival";
   if (HasOperation<OverAggregateNode>(node)) return "OVER takes rows with equal times in their order of arrival";
   return IsSessionNode(node) ? "a late row joins a session only if that has already opened" : "";
 }

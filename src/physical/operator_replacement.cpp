@@ -19,6 +19,12 @@ namespace {
 
 constexpr StreamProperties kSerialOutput = {RowOrigin::kSerial, true, true};
 
+StreamProperties DeriveOperatorOutput(const LogicalNode& node, bool has_serial_input) {
+  if (IsSerialJoin(node)) return kSerialOutput;
+  return {HasOperation<RegularJoinNode>(node) ? RowOrigin::kMixed : RowOrigin::kTimers, EmitsLateTimerRows(node),
+          has_serial_input};
+}
+
 bool IsChosenForReference(const ReplacedNode& node, const PlannerOptions& options) {
   const uint64_t hash = XXH3_64bits_withSeed(node.signature.data(), node.signature.size(), options.seed);
   return std::ldexp(static_cast<double>(hash >> 11), -53) < options.reference_fraction;
@@ -177,6 +183,7 @@ void MarkSkippableInputs(ReplacedNode& node, const std::set<int>& skippable_tabl
 std::string FindSerialReason(const ReplacedNode& node) {
   if (GetStateTtl(*node.logical) != 0) return "a state TTL depends on the exact sequence of watermarks and ticks";
   if (DeduplicatesByArrival(*node.logical)) return "a deduplication by PROCTIME() needs the exact order of its rows";
+  if (HasOperation<RegularJoinNode>(*node.logical)) return node.fallback_reason;
   const StreamProperties united = UniteProperties(node.inputs);
   if (IsSerialJoin(*node.logical)) {
     if (node.mode == ExecutionMode::kReference) return node.fallback_reason;
@@ -211,7 +218,9 @@ bool CanChain(const ReplacedNode& node) {
   const bool joins_trailing_rows =
       HasOperation<IntervalJoinNode>(logical) &&
       std::ranges::any_of(logical.inputs, [](const LogicalNodePtr& input) { return HasTrailingRows(*input); });
-  return node.mode == ExecutionMode::kNative && !joins_trailing_rows &&
+  const bool reads_regular_join =
+      std::ranges::any_of(logical.inputs, [](const LogicalNodePtr& input) { return ContainsRegularJoin(*input); });
+  return node.mode == ExecutionMode::kNative && !joins_trailing_rows && !reads_regular_join &&
          std::ranges::all_of(node.inputs, [](const ReplacedNode& input) { return CanChain(input); });
 }
 
@@ -253,9 +262,7 @@ void ChainNode(ReplacedNode& node, size_t table_count) {
   node.is_chained = true;
   node.needs_reordering = node.needs_exact_watermarks = false;
   node.depth = std::ranges::max_element(node.inputs, {}, &ReplacedNode::depth)->depth + 1;
-  node.output = IsSerialJoin(*node.logical) ? kSerialOutput
-                                            : StreamProperties{RowOrigin::kTimers, EmitsLateTimerRows(*node.logical),
-                                                               /*has_serial_input=*/true};
+  node.output = DeriveOperatorOutput(*node.logical, /*has_serial_input=*/true);
 }
 
 void ReplaceStatefulNode(ReplacedNode& node, bool allows_chains) {
@@ -288,7 +295,8 @@ void ReplaceStatefulNode(ReplacedNode& node, bool allows_chains) {
     node.depth = 1;
     return;
   }
-  if (CanHaveLaggingTable(node)) RequireConsumerWatermarks(node, CollectScans(*node.logical).size());
+  if (CanHaveLaggingTable(node) && !HasOperation<RegularJoinNode>(*node.logical))
+    RequireConsumerWatermarks(node, CollectScans(*node.logical).size());
   // Shards emit at different paces, so the watermarks of derived rows ascend only after reordering.
   const bool needs_ordered_watermarks = NeedsAscendingWatermarks(node);
   node.needs_reordering = false;
@@ -303,9 +311,7 @@ void ReplaceStatefulNode(ReplacedNode& node, bool allows_chains) {
       node.needs_reordering = true;
     }
   }
-  node.output = IsSerialJoin(*node.logical) ? kSerialOutput
-                                            : StreamProperties{RowOrigin::kTimers, EmitsLateTimerRows(*node.logical),
-                                                               UniteProperties(node.inputs).has_serial_input};
+  node.output = DeriveOperatorOutput(*node.logical, UniteProperties(node.inputs).has_serial_input);
 }
 
 void DeriveStatelessProperties(ReplacedNode& node) {
@@ -368,7 +374,7 @@ ReplacedNode ReplaceSubtree(const LogicalNodePtr& root, const PlannerOptions& op
     node.needs_ordered_input = !DescribeNodeOrderSensitivity(*root).empty();
     ReplaceStatefulNode(node, allows_chains);
     if (!node.is_chained && scan_mode == ScanMode::kAppend && !options.skippable_tables.empty() &&
-        GetIdleInputRule(*root) == IdleInputRule::kSkip) {
+        !HasOperation<RegularJoinNode>(*root) && GetIdleInputRule(*root) == IdleInputRule::kSkip) {
       MarkSkippableInputs(node, options.skippable_tables);
     }
   } else {

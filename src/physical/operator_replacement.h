@@ -13,7 +13,7 @@ enum class RowOrigin {
   kTables,  // The order keys of records.
   kSerial,  // The order keys that one serial operator stamps.
   kTimers,  // The sort keys of one sharded operator.
-  kMixed,   // Nothing: it unites streams whose rows interleave by the exact sequence of watermarks.
+  kMixed,   // Nothing: a regular join, or streams whose rows interleave by the exact sequence of watermarks.
 };
 
 struct StreamProperties {

@@ -8,6 +8,7 @@
 #include "native/ranking/keep_first_operator.h"
 #include "native/ranking/rank_filter.h"
 #include "native/ranking/window_rank_operator.h"
+#include "native/regular_join/regular_join_operator.h"
 #include "native/reordering_operator.h"
 #include "native/session_assign_operator.h"
 #include "native/timestamp_truncation.h"
@@ -193,6 +194,12 @@ ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuild
     step.spills_itself = true;
     return [logical = node.logical, emits_sort_keys = node.needs_ordered_output](const OperatorContext& context) {
       return CreateKeepFirstOperator(*logical, emits_sort_keys, context.pages, context.timeline);
+    };
+  }
+  if (HasOperation<RegularJoinNode>(*node.logical)) {
+    step.spills_itself = true;
+    return [logical = node.logical](const OperatorContext& context) {
+      return CreateRegularJoinOperator(*logical, context.pages, context.timeline);
     };
   }
   if (node.mode == ExecutionMode::kReference || !HasOperation<WindowJoinNode>(*node.logical))

@@ -38,6 +38,7 @@ RankColumns FindRankColumns(const LogicalNode& node) {
     return rank;
   }
   if (const auto* join = std::get_if<TemporalJoinNode>(&operation)) return {{join->left_time_column}};
+  if (HasOperation<RegularJoinNode>(node)) return {};  // Its rows have no time, so their epochs order them.
   if (const auto* over = std::get_if<OverAggregateNode>(&operation)) return {{over->time_column}};
   if (DeduplicatesByArrival(node)) return {.uses_watermark = true};
   if (const auto* deduplicate = std::get_if<DeduplicateNode>(&operation)) return {{deduplicate->time_column}};
@@ -108,7 +109,7 @@ bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index) {
   // The tables of each branch, and the delay of its joins. Two versions of a query usually have the same.
   std::set<std::pair<std::set<int>, int64_t>> inputs;
   for (const LogicalNode* branch : branches) {
-    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch) ||
+    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch) || HasOperation<RegularJoinNode>(*branch) ||
         DeduplicatesByArrival(*branch))
       return false;
     const std::vector<const LogicalNode*> scans = CollectScans(*branch);

@@ -122,6 +122,12 @@ class OperationHasher {
     AddCondition(condition);
   }
 
+  void operator()(const RegularJoinNode& node) {
+    const auto& [condition, left_ttl_ms, right_ttl_ms, has_computed_left_key, has_computed_right_key] = node;
+    builder_.Add("regular join", left_ttl_ms.value_or(0), right_ttl_ms.value_or(0));
+    AddCondition(condition);
+  }
+
   void operator()(const IntervalJoinNode& node) {
     const auto& [condition, left_time_column, right_time_column, lower_bound, upper_bound] = node;
     builder_.Add("interval join", left_time_column, right_time_column, lower_bound, upper_bound);

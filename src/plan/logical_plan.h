@@ -214,13 +214,26 @@ struct TopNNode {
   std::optional<int64_t> state_ttl_ms;  // Only with `keeps_last`: a row is forgotten so long after its arrival.
 };
 
+// An INNER join without a window or an interval. A row's matches have no order.
+struct RegularJoinNode {
+  JoinCondition condition;
+  // A side forgets a row so long after the last identical one (docs/equality.md, "State TTL"). Empty or 0 for never.
+  std::optional<int64_t> left_ttl_ms;
+  std::optional<int64_t> right_ttl_ms;
+  // The join's condition computes a key of that side. Operators and fingerprints ignore it.
+  bool has_computed_left_key = false;
+  bool has_computed_right_key = false;
+
+  int64_t GetTtl(size_t side) const { return (side == 0 ? left_ttl_ms : right_ttl_ms).value_or(0); }
+};
+
 struct LogicalNode;
 using LogicalNodePtr = std::shared_ptr<const LogicalNode>;
 
 struct LogicalNode {
   std::variant<ScanNode, CalcNode, UnionNode, WindowAssignNode, WindowAggregateNode, WindowTopNNode,
                WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode, UnnestNode, OverAggregateNode,
-               TemporalJoinNode, GroupAggregateNode, TopNNode>
+               TemporalJoinNode, GroupAggregateNode, TopNNode, RegularJoinNode>
       operation;
   std::vector<LogicalNodePtr> inputs;
   Schema schema;  // Of the output.
@@ -268,6 +281,7 @@ struct LogicalPlan {
 inline const JoinCondition* FindJoinCondition(const LogicalNode& node) {
   if (const auto* join = std::get_if<WindowJoinNode>(&node.operation)) return &join->condition;
   if (const auto* join = std::get_if<TemporalJoinNode>(&node.operation)) return &join->condition;
+  if (const auto* join = std::get_if<RegularJoinNode>(&node.operation)) return &join->condition;
   const auto* join = std::get_if<IntervalJoinNode>(&node.operation);
   return join != nullptr ? &join->condition : nullptr;
 }

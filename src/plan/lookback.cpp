@@ -149,6 +149,8 @@ class LookbackTracer {
     TraceJoinInputs(right.ExtendBy(std::max<int64_t>(-join.lower_bound, 0), join.left_time_column), right);
   }
 
+  void operator()(const RegularJoinNode& /*join*/) const { TraceWholeInput("a regular join"); }
+
   // A version is no later than the left rows that it matches.
   void operator()(const TemporalJoinNode& join) const {
     const RequiredRows left = ChangeColumn(rows_, 0, join.left_time_column);

@@ -21,6 +21,11 @@ bool IsSessionNode(const LogicalNode& node) {
   return spec != nullptr && spec->kind == WindowKind::kSession && FindAttachedWindow(node, 0) == nullptr;
 }
 
+bool ContainsRegularJoin(const LogicalNode& root) {
+  return HasOperation<RegularJoinNode>(root) ||
+         std::ranges::any_of(root.inputs, [](const LogicalNodePtr& input) { return ContainsRegularJoin(*input); });
+}
+
 bool EmitsLateTimerRows(const LogicalNode& node) {
   const auto* over = std::get_if<OverAggregateNode>(&node.operation);
   return over != nullptr ? over->frame.preceding.has_value() : HasOperation<DeduplicateNode>(node);

@@ -29,6 +29,9 @@ inline bool IsSerialJoin(const LogicalNode& node) {
   return HasOperation<IntervalJoinNode>(node) || HasOperation<TemporalJoinNode>(node) || DeduplicatesByArrival(node);
 }
 
+// The rows of such a subtree have no canonical order.
+bool ContainsRegularJoin(const LogicalNode& root);
+
 // Whether a timer of the node can emit a row at or behind its watermark. Its rows then carry watermarks.
 bool EmitsLateTimerRows(const LogicalNode& node);
 

@@ -123,6 +123,12 @@ class NodePrinter {
                        FormatAttachedWindow(join.left_window), FormatAttachedWindow(join.right_window, 1));
   }
 
+  std::string operator()(const RegularJoinNode& join) const {
+    const bool has_ttl = join.GetTtl(0) != 0 || join.GetTtl(1) != 0;
+    return fmt::format("RegularJoin {}{}", FormatCondition(join.condition),
+                       has_ttl ? fmt::format(" with TTLs of {} ms and {} ms", join.GetTtl(0), join.GetTtl(1)) : "");
+  }
+
   std::string operator()(const IntervalJoinNode& join) const {
     return fmt::format("IntervalJoin {} left {} - right {} between {} ms and {} ms", FormatCondition(join.condition),
                        FormatColumn(join.left_time_column), FormatColumn(join.right_time_column, 1), join.lower_bound,

@@ -101,7 +101,7 @@ class NodeVerifier {
     if constexpr (std::is_same_v<Join, WindowJoinNode>) {
       VerifyWindow(join.left_window);
       VerifyWindow(join.right_window, left_count);
-    } else {
+    } else if constexpr (!std::is_same_v<Join, RegularJoinNode>) {
       VerifyTime(join.left_time_column);
       VerifyTime(left_count + join.right_time_column);
     }

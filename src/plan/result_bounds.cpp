@@ -134,6 +134,7 @@ Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64
   const bool has_unbounded_history = IsUpdatingNode(node) || std::holds_alternative<DeduplicateNode>(node.operation) ||
                                      std::holds_alternative<OverAggregateNode>(node.operation) ||
                                      std::holds_alternative<TemporalJoinNode>(node.operation) ||
+                                     std::holds_alternative<RegularJoinNode>(node.operation) ||
                                      std::holds_alternative<IntervalJoinNode>(node.operation);
   return has_unbounded_history && input.event_time != kMinWatermark ? Completeness{kMaxWatermark, kMaxWatermark}
                                                                     : input;

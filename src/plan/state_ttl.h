@@ -4,8 +4,10 @@
 
 namespace lockstep {
 
-// Returns 0 if the node's state does not expire.
+// Returns the node's greatest TTL, or 0 if its state does not expire.
 inline int64_t GetStateTtl(const LogicalNode& node) {
+  if (const auto* join = std::get_if<RegularJoinNode>(&node.operation))
+    return std::max(join->GetTtl(0), join->GetTtl(1));
   return std::visit(
       [](const auto& operation) -> int64_t {
         if constexpr (requires { operation.state_ttl_ms; }) return operation.state_ttl_ms.value_or(0);

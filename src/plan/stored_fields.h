@@ -147,6 +147,11 @@ void VisitStoredFields(WindowJoinNode& node, const auto& visit) {
   visit(condition, left_window, right_window);
 }
 
+void VisitStoredFields(RegularJoinNode& node, const auto& visit) {
+  auto& [condition, left_ttl_ms, right_ttl_ms, has_computed_left_key, has_computed_right_key] = node;
+  visit(condition, left_ttl_ms, right_ttl_ms, has_computed_left_key, has_computed_right_key);
+}
+
 void VisitStoredFields(IntervalJoinNode& node, const auto& visit) {
   auto& [condition, left_time_column, right_time_column, lower_bound, upper_bound] = node;
   visit(condition, left_time_column, right_time_column, lower_bound, upper_bound);

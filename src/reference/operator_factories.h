@@ -21,6 +21,7 @@ std::unique_ptr<RowOperator> CreateWindowDeduplicateRowOperator(const LogicalNod
 std::unique_ptr<RowOperator> CreateDeduplicateRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateWindowJoinRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateIntervalJoinRowOperator(const LogicalNodePtr& node);
+std::unique_ptr<RowOperator> CreateRegularJoinRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateOverAggregateRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateTemporalJoinRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateGroupAggregateRowOperator(const LogicalNodePtr& node);

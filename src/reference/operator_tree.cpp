@@ -58,6 +58,7 @@ int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, 
     leaf_node_indexes_.push_back(node_index);
     return node_index;
   }
+  has_regular_join_ |= std::holds_alternative<RegularJoinNode>(logical_node->operation);
   nodes_[node_index].row_operator = create_operator_(logical_node);
   nodes_[node_index].is_stateful = dynamic_cast<StatefulOperator*>(nodes_[node_index].row_operator.get()) != nullptr;
   nodes_[node_index].skips_idle_inputs =
@@ -84,7 +85,19 @@ std::vector<int> OperatorTree::ListLeavesOfStatefulAncestor(int leaf_index) cons
 
 int64_t OperatorTree::GetBranchWatermark(int leaf_index) const {
   const std::vector<int> ancestors = ListStatefulAncestors(leaf_index);
-  return nodes_[ancestors.empty() ? leaf_node_indexes_[leaf_index] : ancestors.back()].output_watermark;
+  const int node_index = ancestors.empty() ? leaf_node_indexes_[leaf_index] : ancestors.back();
+  const int64_t watermark = nodes_[node_index].output_watermark;
+  return has_regular_join_ ? std::max(watermark, FindLeadingWatermark(node_index, /*feeds_regular_join=*/false))
+                           : watermark;
+}
+
+int64_t OperatorTree::FindLeadingWatermark(int node_index, bool feeds_regular_join) const {
+  const Node& node = nodes_[node_index];
+  const bool is_regular_join = std::holds_alternative<RegularJoinNode>(node.logical_node->operation);
+  int64_t watermark = feeds_regular_join && node.is_stateful && !is_regular_join ? node.input_watermark : kMinWatermark;
+  for (const int index : node.child_indexes)
+    watermark = std::max(watermark, FindLeadingWatermark(index, feeds_regular_join || is_regular_join));
+  return watermark;
 }
 
 void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {

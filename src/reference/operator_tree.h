@@ -50,7 +50,8 @@ class OperatorTree {
   int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
 
   // The same for the rows that come from `leaf_index`: the watermark of the last stateful operator above it, or its
-  // own. A union passes those rows on at once, so this can be ahead of the root's.
+  // own. A union passes those rows on at once, so this can be ahead of the root's. The rows of a regular join are due
+  // only with the results that they join, so the watermarks of those operators count too.
   int64_t GetBranchWatermark(int leaf_index) const;
 
   // Exports all state, watermarks included. A new tree for the same plan imports every entry, in the same order.
@@ -82,6 +83,7 @@ class OperatorTree {
   void EmitWatermark(int node_index, int64_t watermark, RowCollector& output);
   std::vector<int> ListStatefulAncestors(int leaf_index) const;  // Their node indexes, the nearest first.
   int64_t GetLeastInputWatermark(int node_index) const;
+  int64_t FindLeadingWatermark(int node_index, bool feeds_regular_join) const;
   void RaiseInputWatermark(int node_index, int64_t watermark, RowCollector& output);
   // Handles one subtree, and returns the status of its topmost leaves and stateful nodes.
   std::vector<InputStatus> SkipIdleInputsOfSubtree(int node_index, const std::vector<bool>& is_leaf_idle,
@@ -92,6 +94,7 @@ class OperatorTree {
   std::vector<LogicalNodePtr> leaves_;
   std::vector<int> leaf_node_indexes_;
   bool is_late_by_skipping_ = false;
+  bool has_regular_join_ = false;
 };
 
 }  // namespace lockstep

@@ -30,6 +30,7 @@ std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node) {
   if (std::holds_alternative<WindowDeduplicateNode>(operation)) return CreateWindowDeduplicateRowOperator(node);
   if (std::holds_alternative<DeduplicateNode>(operation)) return CreateDeduplicateRowOperator(node);
   if (std::holds_alternative<WindowJoinNode>(operation)) return CreateWindowJoinRowOperator(node);
+  if (std::holds_alternative<RegularJoinNode>(operation)) return CreateRegularJoinRowOperator(node);
   if (std::holds_alternative<IntervalJoinNode>(operation)) return CreateIntervalJoinRowOperator(node);
   if (std::holds_alternative<OverAggregateNode>(operation)) return CreateOverAggregateRowOperator(node);
   if (std::holds_alternative<TemporalJoinNode>(operation)) return CreateTemporalJoinRowOperator(node);

@@ -25,7 +25,7 @@ class RowCollector {
  public:
   virtual ~RowCollector() = default;
 
-  // `firing` is nullptr for stateless and updating operators, the interval join and the temporal join.
+  // `firing` is nullptr for stateless and updating operators, and for joins other than the window join.
   virtual void Emit(Row row, const Firing* firing) = 0;
 
   // The row that is being processed is late.

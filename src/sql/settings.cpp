@@ -12,6 +12,7 @@
 #include "plan/option_class.h"
 #include "plan/option_reader.h"
 #include "plan/updating_results.h"
+#include "plan/state_ttl.h"
 #include "plan/upgrade_settings.h"
 #include "sql/relation/expression_rewrite.h"
 #include "types/calendar.h"
@@ -116,6 +117,7 @@ bool DependsOnMiniBatch(const LogicalNode& node, bool has_all_watermarks) {
   const bool ignores_watermarks = node.inputs.empty() || std::holds_alternative<CalcNode>(operation) ||
                                   std::holds_alternative<UnionNode>(operation) ||
                                   std::holds_alternative<UnnestNode>(operation) ||
+                                  (HasOperation<RegularJoinNode>(node) && GetStateTtl(node) == 0) ||
                                   (assign != nullptr && assign->window.kind != WindowKind::kSession);
   return (!ignores_watermarks && !has_all_watermarks) ||
          std::ranges::any_of(
@@ -236,6 +238,10 @@ LogicalNodePtr ApplyStateTtl(const LogicalNodePtr& root, int64_t ttl_ms) {
           operation.state_ttl_ms = operation.state_ttl_ms.value_or(ttl_ms);
       },
       node->operation);
+  if (auto* join = std::get_if<RegularJoinNode>(&node->operation)) {
+    join->left_ttl_ms = join->left_ttl_ms.value_or(ttl_ms);
+    join->right_ttl_ms = join->right_ttl_ms.value_or(ttl_ms);
+  }
   return node;
 }
 

@@ -6,6 +6,7 @@
 #include "expression/row_evaluator.h"
 #include "native/row_store.h"
 #include "physical/node_properties.h"
+#include "plan/state_ttl.h"
 #include "reference/row_operator.h"
 
 namespace lockstep {
@@ -51,11 +52,18 @@ std::vector<TimedRow> EvaluateNode(const LogicalNodePtr& node, ScanRows& scan_ro
   if (HasOperation<ScanNode>(*node)) return std::move(scan_rows[node.get()]);
   const std::unique_ptr<RowOperator> row_operator = CreateRowOperator(node);
   std::vector<TimedRow> rows;
+  std::vector<std::pair<int, TimedRow>> inputs;  // With their input indexes.
   for (int input_index = 0; input_index < std::ssize(node->inputs); ++input_index) {
-    for (const TimedRow& input : EvaluateNode(node->inputs[input_index], scan_rows)) {
-      TimingCollector collector(*node, rows, input.event_time);
-      row_operator->ProcessRow(input_index, input.row, collector);
-    }
+    for (TimedRow& input : EvaluateNode(node->inputs[input_index], scan_rows))
+      inputs.emplace_back(input_index, std::move(input));
+  }
+  if (HasOperation<RegularJoinNode>(*node)) {
+    if (GetStateTtl(*node) != 0) return rows;  // Event times do not decide which pairs it emits.
+    std::ranges::stable_sort(inputs, {}, [](const auto& input) { return input.second.event_time; });
+  }
+  for (const auto& [input_index, input] : inputs) {
+    TimingCollector collector(*node, rows, input.event_time);
+    row_operator->ProcessRow(input_index, input.row, collector);
   }
   TimingCollector collector(*node, rows, kMaxWatermark);
   row_operator->ProcessWatermark(kMaxWatermark, collector);

@@ -124,7 +124,13 @@ TEST(Refusals, UpdatingOrUnboundedQueries) {
       {"SELECT COUNT(*) FROM tumbled ^GROUP BY ROLLUP (window_start, window_end)", "would update"},
       {"SELECT COUNT(*) FROM (TABLE tumbled UNION ALL TABLE hopped) ^GROUP BY window_start, window_end",
        "would update"},
-      {"SELECT b.id FROM bids b ^JOIN asks a ON a.id = b.id AND a.ts > b.ts", "keep every row forever"},
+      {"SELECT b.id FROM bids b ^LEFT JOIN asks a ON a.id = b.id AND a.ts > b.ts", "keep every row forever"},
+      {"SELECT /*+ STATE_TTL('b' = '1 h') */ b.id FROM bids b ^JOIN asks a ON a.id = MOD(b.id, 7)",
+       "must equate columns"},
+      {"SELECT /*+ STATE_TTL(^'c' = '1 h') */ b.id FROM bids b JOIN asks a ON a.id = b.id", "no table or alias"},
+      {"SELECT /*+ STATE_TTL('b' = '1 h') */ b.ids[1] FROM (SELECT id, ARRAY[id] AS ids FROM bids) b ^JOIN asks a ON "
+       "a.id = b.id",
+       "nested column 'ids'"},
       {"SELECT b.id FROM tumbled b ^JOIN hopped a USING (window_start, window_end)", "same window function"},
       {"WITH timed AS (SELECT id, window_time AS ts FROM tumbled) SELECT b.id FROM TUMBLE(TABLE timed, DESCRIPTOR(ts), "
        "INTERVAL '1' SECOND) b ^JOIN TUMBLE(TABLE asks, DESCRIPTOR(ts), INTERVAL '1' SECOND) a USING (window_start, "

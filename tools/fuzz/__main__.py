@@ -23,6 +23,7 @@ from .idle_jobs import generate_idle_job
 from .job import Job
 from .links import CaseResult, FlinkLink, Link, NativeLink, SimulationLink
 from .outcome import OVER_LIMIT
+from .regular_join_jobs import generate_regular_join_job
 from .shrink import Shrinker
 
 LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink, "simulation": SimulationLink}
@@ -98,6 +99,8 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
     uses_append_order = arguments.order == "append" if arguments.order else seed % 2 == 1
     if arguments.chains:
         job = generate_chain_job(seed, uses_append_order)
+    elif arguments.regular_joins:
+        job = generate_regular_join_job(seed, uses_append_order, is_for_flink=arguments.link == "flink")
     elif arguments.idle_tables:
         job = generate_idle_job(
             seed, has_overrides=arguments.link != "simulation", is_for_flink=arguments.link == "flink"
@@ -141,6 +144,7 @@ def parse_arguments() -> argparse.Namespace:
         "--operator", help="keep only the queries with an operator that matches this regular expression"
     )
     parser.add_argument("--updates", action="store_true", help="end each query with an updating operator")
+    parser.add_argument("--regular-joins", action="store_true", help="draw regular joins, with and without a TTL")
     parser.add_argument("--chains", action="store_true", help="draw long chains of keyed operators")
     parser.add_argument(
         "--idle-tables", action="store_true", help="draw chains of operators over tables that become idle"

@@ -55,8 +55,11 @@ class ChainBuilder(ViewList):
         self.has_outer_join = False
         self.remaining_count = random.randint(2, 5)
 
+    def choose_table(self) -> str:
+        return self.random.choice(TABLE_NAMES)
+
     def add_stream(self, max_length: int) -> str:
-        stream = self.random.choice(TABLE_NAMES)
+        stream = self.choose_table()
         self.table_names.add(stream)
         if self.random.random() < 0.1:
             stream = self.add_view(f"SELECT k, e AS n, ts FROM {stream} CROSS JOIN UNNEST(ARRAY[n, n + 20]) AS u(e)")

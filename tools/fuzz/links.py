@@ -15,10 +15,13 @@ from .generator import generate_job
 from .job import Job, Output, write_json_lines
 from .outcome import CRASHED, FAILED, FINISHED, OVER_LIMIT, REFUSED, Difference, Outcome, compare_outcomes
 from .queries import ATTACHED_SESSION
+from .regular_join_jobs import TTL_ABOVE_REGULAR_JOIN
 from .relations import DERIVED_STREAM
 
 # Only queries with one of these may need a reference operator.
-FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "ROLLUP or CUBE", INTERVAL_JOIN_AFTER_OUTER_JOIN})
+FALLBACK_OPERATORS = frozenset(
+    {DERIVED_STREAM, ATTACHED_SESSION, "ROLLUP or CUBE", INTERVAL_JOIN_AFTER_OUTER_JOIN, TTL_ABOVE_REGULAR_JOIN}
+)
 # Flink does not fail with this if its optimizer has removed or restructured the aggregate.
 NULL_EVENT_TIME_MESSAGE = "the event time of a row in a window aggregate is NULL"
 # Parts of Flink's message where it fails and Lockstep, as documented, does not.

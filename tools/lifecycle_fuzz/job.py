@@ -7,7 +7,7 @@ from typing import Literal
 SINK_COLUMNS = "version INT, group_key INT, start_time STRING, end_time STRING, total BIGINT, padding STRING"
 WINDOW_KEY = "window_start, window_end, group_key"
 # Plans that give the same rows with different operators and state.
-Shape = Literal["aggregate", "ordered", "distinct", "cascade", "join", "ranking", "session"]
+Shape = Literal["aggregate", "ordered", "distinct", "cascade", "join", "regular_join", "ranking", "session"]
 Options = tuple[tuple[str, str], ...]
 
 
@@ -108,11 +108,12 @@ def format_totals(logic: Logic, table: str) -> str:
                 f"DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY {WINDOW_KEY}, window_time"
             )
             return format_aggregate(f"{function}(amount) + COUNT(*)", f"({seconds})")
-        case "join":
+        case "join" | "regular_join":
+            same_start = " AND a.window_start = b.window_start" if logic.shape == "join" else ""
             return (
                 "SELECT a.group_key, a.window_start, a.window_end, a.total + b.total AS total "
                 f"FROM ({format_aggregate(f'{function}(amount)')}) a JOIN ({format_aggregate('COUNT(*)')}) b "
-                "ON a.group_key = b.group_key AND a.window_start = b.window_start AND a.window_end = b.window_end"
+                f"ON a.group_key = b.group_key{same_start} AND a.window_end = b.window_end"
             )
         case "ranking":
             return (

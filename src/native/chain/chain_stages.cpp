@@ -144,6 +144,27 @@ class ExpiringStage final : public TimerStage {
   int64_t ttl_ms_;
 };
 
+class ClockStage final : public TimerStage {
+ public:
+  using TimerStage::TimerStage;
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    std::vector<Batch> clocked_inputs;
+    for (const Batch& input : inputs) {
+      std::vector<int64_t> clocks(input.row_count);
+      for (size_t row = 0; row < input.row_count; ++row)
+        clocks[row] = timeline_.GetClock(GetPreviousEntry(timeline_, GetRank(input, row)));
+      clocked_inputs.emplace_back(input).columns.push_back(MakeBigIntColumn(clocks));
+    }
+    inner_->Process(clocked_inputs, output);
+  }
+
+  void Advance(int64_t entry_number, size_t row_budget, OperatorOutput& output) override {
+    inner_->Advance(timeline_.GetWatermark(entry_number), row_budget, output);
+    timeline_.MarkApplied(entry_number);
+  }
+};
+
 class JoinStage final : public Operator, private OperatorOutput {
  public:
   JoinStage(TimelineView& timeline, std::unique_ptr<SerialComputation> join, JoinStageOptions options)
@@ -273,6 +294,11 @@ std::unique_ptr<Operator> CreateTimerStage(TimelineView& timeline, std::unique_p
   if (state_ttl_ms != 0)
     return std::make_unique<ExpiringStage>(timeline, std::move(inner), buffers_trailing_rows, state_ttl_ms);
   return std::make_unique<TimerStage>(timeline, std::move(inner), buffers_trailing_rows);
+}
+
+std::unique_ptr<Operator> CreateClockStage(TimelineView& timeline, std::unique_ptr<Operator> inner,
+                                           bool buffers_trailing_rows) {
+  return std::make_unique<ClockStage>(timeline, std::move(inner), buffers_trailing_rows);
 }
 
 std::unique_ptr<Operator> CreateJoinStage(TimelineView& timeline, std::unique_ptr<SerialComputation> join,

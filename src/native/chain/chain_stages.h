@@ -15,6 +15,11 @@ namespace lockstep {
 std::unique_ptr<Operator> CreateTimerStage(TimelineView& timeline, std::unique_ptr<Operator> inner,
                                            bool buffers_trailing_rows, int64_t state_ttl_ms);
 
+// For an `inner` without timers. The rows of each input have their clock in a further column. Each entry is in the
+// timeline during a call of its Advance.
+std::unique_ptr<Operator> CreateClockStage(TimelineView& timeline, std::unique_ptr<Operator> inner,
+                                           bool buffers_trailing_rows);
+
 struct JoinStageOptions {
   bool buffers_trailing_rows = false;
   // The rows of output 0 are for a ChainProducer::Kind::kJoin. Otherwise they have the order keys of a serial operator.

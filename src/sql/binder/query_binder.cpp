@@ -5,6 +5,7 @@
 #include "sql/binder/cast_literals.h"
 #include "sql/binder/correlation.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/state_ttl_hint.h"
 #include "sql/binder/unnest_binder.h"
 #include "sql/binder/versioned_table.h"
 #include "sql/binder/window_binder.h"
@@ -139,7 +140,9 @@ RelationPtr QueryBinder::BindQuery(const SyntaxQuery& query) {
   }
   RelationPtr result;
   if (const auto* select = std::get_if<SelectClause>(&query.body)) {
-    const BoundFrom from = BindFrom(*select->from);
+    const BoundFrom from = BindFrom(*select->from, select->state_ttl_hint);
+    if (std::holds_alternative<JoinRelation>(from.relation->operation))
+      ValidateHintedTables(select->state_ttl_hint, from.scope);
     result =
         BindSelectOutput(*select, BindWhere(select->where, from), from.scope, catalog_.time_zone(), query.location);
     catalog_.ChargeSize(result->size - from.relation->size, query.location);
@@ -187,7 +190,7 @@ RelationPtr QueryBinder::BindUnion(const std::vector<SyntaxQueryPtr>& inputs, Sq
   return MakeRelation(UnionRelation{}, std::move(relations), location);
 }
 
-QueryBinder::BoundFrom QueryBinder::BindFrom(const SyntaxTable& table) {
+QueryBinder::BoundFrom QueryBinder::BindFrom(const SyntaxTable& table, const OptionMap& ttl_hint) {
   if (table.as_of_time) {
     throw PlanError(table.as_of_time->location, "FOR SYSTEM_TIME AS OF is supported only on the right side of a join");
   }
@@ -204,7 +207,7 @@ QueryBinder::BoundFrom QueryBinder::BindFrom(const SyntaxTable& table) {
     throw PlanError(table.location, "UNNEST must follow a table, as in FROM t CROSS JOIN UNNEST(t.elements)");
   } else {
     if (!name.empty()) throw PlanError(table.location, "a join cannot have an alias; put it in a subquery");
-    return BindJoin(std::get<JoinedTable>(table.source), table.location);
+    return BindJoin(std::get<JoinedTable>(table.source), ttl_hint, table.location);
   }
   relation = RenameColumns(std::move(relation), table.column_aliases);
   catalog_.ChargeSize(relation->column_count(), table.location);
@@ -220,8 +223,8 @@ RelationPtr QueryBinder::BindNamedTable(const NamedTable& table) {
   return catalog_.GetRelation(table);
 }
 
-QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocation location) {
-  BoundFrom left = BindFrom(*join.left);
+QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, const OptionMap& ttl_hint, SqlLocation location) {
+  BoundFrom left = BindFrom(*join.left, ttl_hint);
   if (std::holds_alternative<UnnestFunction>(join.right->source)) {
     left.relation = BindUnnest(join, left.relation, catalog_.time_zone(), left.scope);
     catalog_.ChargeSize(left.relation->column_count(), location);
@@ -249,7 +252,13 @@ QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocatio
     throw PlanError(join.right->location, "two tables are named '{}'; give one an alias", right_name);
   }
 
-  JoinRelation operation{.type = join.type};
+  const auto find_ttl = [&](const SyntaxTable& table, const Scope& side) {
+    return std::holds_alternative<JoinedTable>(table.source) ? std::nullopt
+                                                             : FindHintedTtl(ttl_hint, side.columns.back().table_name);
+  };
+  JoinRelation operation{.type = join.type,
+                         .hinted_left_ttl_ms = find_ttl(*join.left, left.scope),
+                         .hinted_right_ttl_ms = find_ttl(right_table, right.scope)};
   Scope scope;
   for (const SyntaxName& name :
        join.is_natural ? FindCommonColumns(left.scope, right.scope, location) : join.using_columns) {

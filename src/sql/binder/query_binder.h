@@ -24,9 +24,9 @@ class QueryBinder {
   };
 
   RelationPtr BindUnion(const std::vector<SyntaxQueryPtr>& inputs, SqlLocation location);
-  BoundFrom BindFrom(const SyntaxTable& table);
+  BoundFrom BindFrom(const SyntaxTable& table, const OptionMap& ttl_hint = {});
   RelationPtr BindNamedTable(const NamedTable& table);
-  BoundFrom BindJoin(const JoinedTable& join, SqlLocation location);
+  BoundFrom BindJoin(const JoinedTable& join, const OptionMap& ttl_hint, SqlLocation location);
   RelationPtr BindWhere(const SyntaxExpressionPtr& where, const BoundFrom& from);
   RelationPtr BindSemiJoin(const SyntaxExpression& test, bool is_negated, const RelationPtr& left, const Scope& scope);
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <map>
 
-#include "plan/option_reader.h"
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/cast_literals.h"
 #include "sql/binder/grouping_binder.h"
 #include "sql/binder/over_binder.h"
+#include "sql/binder/state_ttl_hint.h"
 #include "sql/plan_limits.h"
 #include "sql/relation/number_text_casts.h"
 #include "sql/relation/over_projection.h"
@@ -262,15 +262,13 @@ class SelectBinder {
   }
 
   std::optional<int64_t> BindStateTtlHint() const {
-    std::optional<int64_t> ttl_ms;
-    for (const auto& [name, option] : select_.state_ttl_hint) {
-      if (ttl_ms) throw PlanError(option.location, "the STATE_TTL hint of a deduplication takes one table");
-      if (std::ranges::count(scope_.columns, name, &ScopeColumn::table_name) == 0)
-        throw PlanError(option.location, "the STATE_TTL hint names '{}', which is no table or alias in FROM", name);
-      ttl_ms = ParseDurationMs(option.value);
-      if (!ttl_ms) throw PlanError(option.location, "the STATE_TTL '{}' is no duration such as '1 h'", option.value);
-    }
-    return ttl_ms;
+    const OptionMap& hint = select_.state_ttl_hint;
+    if (hint.empty()) return std::nullopt;
+    if (hint.size() > 1)
+      throw PlanError(std::next(hint.begin())->second.location,
+                      "the STATE_TTL hint of a deduplication takes one table");
+    ValidateHintedTables(hint, scope_);
+    return FindHintedTtl(hint, hint.begin()->first);
   }
 
   void ApplyRank() {

@@ -105,7 +105,9 @@ JoinFilters DistributeJoinFilters(const JoinRelation& join, const Expressions& c
   const ColumnRange left{.end = left_column_count};
   const ColumnRange right{.begin = left_column_count};
   const JoinType type = SimplifyOuterJoin(join.type, conjuncts_above, left, right);
-  JoinFilters filters{.join = {.type = type}};
+  JoinFilters filters{.join = join};
+  filters.join.type = type;
+  filters.join.conjuncts.clear();
 
   for (const ExpressionPtr& conjunct : join.conjuncts) {
     if (left.Covers(*conjunct) && !PadsRightSide(type) && type != JoinType::kAnti) {

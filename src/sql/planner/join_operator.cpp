@@ -3,6 +3,7 @@
 
 #include "plan/connector_traits.h"
 #include "sql/planner/cross_comparison.h"
+#include "sql/planner/regular_join_refusals.h"
 #include "sql/planner/stream.h"
 #include "sql/relation/condition_normalization.h"
 
@@ -32,6 +33,12 @@ int CountColumnReferences(const ExpressionPtr& expression) {
 bool ReadsEventTimeOnce(const ExpressionPtr& expression, const PlannedStream& input) {
   const auto is_event_time = [&](int column) { return input.traits[column].is_event_time; };
   return CountColumnReferences(expression) == 1 && std::ranges::all_of(CollectColumns(*expression), is_event_time);
+}
+
+const Expression& SkipIntegerWidening(const Expression& key) {
+  const bool widens_integer = key.function_name == "CAST" && key.type.IsInteger() &&
+                              key.arguments[0]->type.IsInteger() && key.arguments[0]->type.kind < key.type.kind;
+  return widens_integer ? *key.arguments[0] : key;
 }
 
 // An event time plus a constant.
@@ -65,13 +72,12 @@ bool ReadsUpsertMetadata(const LogicalNode& node) {
 
 class JoinBuilder {
  public:
-  JoinBuilder(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
-              const RelationColumns& columns, SqlLocation location)
+  JoinBuilder(const Relation& relation, const JoinRelation& join, const PlannedStream& left, const PlannedStream& right)
       : type_(join.type),
-        columns_(columns),
+        relation_(relation),
         left_(left),
         right_(right),
-        location_(location),
+        location_(relation.location),
         conjuncts_(join.conjuncts),
         matches_null_keys_(join.temporal.has_value()) {}
 
@@ -80,8 +86,11 @@ class JoinBuilder {
     if (std::optional<IntervalJoinNode> node = MatchIntervalJoin())
       return CreateOperator(std::move(*node), std::nullopt);
     RefuseComputedTimeEquality();
+    if (type_ == JoinType::kInner) return BuildRegularJoin();
     throw PlanError(
-        location_, "this join would keep every row forever; equate window_start and window_end of both sides{}",
+        location_,
+        "this join would keep every row forever, which only an INNER join can; equate window_start and window_end of "
+        "both sides{}",
         OutputsRightSide(type_) ? ", or give the difference of their event times one lower and one upper bound" : "");
   }
 
@@ -104,15 +113,57 @@ class JoinBuilder {
   }
 
  private:
+  PlannedStream BuildRegularJoin() const {
+    RefuseDoubtfulRegularJoin();
+    for (const RelationPtr& input : relation_.inputs) RefuseUnenforcedKeys(*input, location_);
+    const auto& join = std::get<JoinRelation>(relation_.operation);
+    RegularJoinNode node{.left_ttl_ms = join.hinted_left_ttl_ms, .right_ttl_ms = join.hinted_right_ttl_ms};
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<CrossComparison> comparison = MatchCrossComparison(*conjunct, left_.column_count());
+      if (!comparison || !comparison->IsEquality()) continue;
+      node.has_computed_left_key |= !IsColumn(SkipIntegerWidening(*comparison->left));
+      node.has_computed_right_key |= !IsColumn(SkipIntegerWidening(*comparison->right));
+    }
+    PlannedStream stream = CreateOperator(std::move(node), std::nullopt);
+    std::ranges::fill(stream.traits, ColumnTraits{});
+    return stream;
+  }
+
+  // Counts the conjuncts that read a column with `has_trait` of each side.
+  template <typename HasTrait>
+  auto CountConjuncts(const HasTrait& has_trait) const {
+    return std::ranges::count_if(conjuncts_, [&](const ExpressionPtr& conjunct) {
+      std::set<bool> sides;
+      for (const int column : CollectColumns(*conjunct)) {
+        const int right_column = column - left_.column_count();
+        if (has_trait(right_column < 0 ? left_.traits[column] : right_.traits[right_column]))
+          sides.insert(right_column < 0);
+      }
+      return sides.size() == 2;
+    });
+  }
+
+  // Flink's optimizer could find an interval or a window in such a condition, and would then drop late rows.
+  void RefuseDoubtfulRegularJoin() const {
+    const auto time_count = CountConjuncts([](const ColumnTraits& traits) { return traits.is_event_time; });
+    const auto is_comparison = [&](const ExpressionPtr& conjunct) { return MatchTimeBound(*conjunct).has_value(); };
+    if (time_count > 1 || (time_count == 1 && std::ranges::none_of(conjuncts_, is_comparison))) RefuseTimeComparisons();
+    const auto compares_role = [&](WindowRole role) {
+      return CountConjuncts([=](const ColumnTraits& traits) { return traits.window_role == role; }) != 0;
+    };
+    if (!compares_role(WindowRole::kStart) || !compares_role(WindowRole::kEnd)) return;
+    throw PlanError(
+        location_,
+        "this join would keep every row forever, unless Flink's optimizer finds a window join in it; equate "
+        "window_start and window_end of both sides, or compute the compared values in a view of each input");
+  }
+
   void ValidateTemporalKeys(const TemporalCondition& temporal) const {
     std::set<int> key_columns;  // -1 stands for any expression.
     for (const ExpressionPtr& conjunct : conjuncts_) {
       const std::optional<CrossComparison> comparison = MatchCrossComparison(*conjunct, left_.column_count());
       if (!comparison || !comparison->IsEquality()) continue;
-      const Expression& key = *comparison->right;
-      const bool widens_integer = key.function_name == "CAST" && key.type.IsInteger() &&
-                                  key.arguments[0]->type.IsInteger() && key.arguments[0]->type.kind < key.type.kind;
-      key_columns.insert((widens_integer ? *key.arguments[0] : key).column_index);
+      key_columns.insert(SkipIntegerWidening(*comparison->right).column_index);
     }
     std::set<int> primary_key;
     for (const ExpressionPtr& key : temporal.primary_key) primary_key.insert(key->column_index - left_.column_count());
@@ -222,7 +273,7 @@ class JoinBuilder {
     int upper_bound_count = 0;
     Expressions others;
     const auto is_time_bound = [&](const Expression& conjunct) { return MatchTimeBound(conjunct).has_value(); };
-    for (const ExpressionPtr& conjunct : ExposeConjuncts(conjuncts_, columns_, is_time_bound)) {
+    for (const ExpressionPtr& conjunct : ExposeConjuncts(conjuncts_, relation_.columns, is_time_bound)) {
       const std::optional<CrossComparison> comparison = MatchTimeBound(*conjunct);
       if (!comparison) {
         others.push_back(conjunct);
@@ -320,7 +371,7 @@ class JoinBuilder {
   }
 
   JoinType type_;
-  const RelationColumns& columns_;
+  const Relation& relation_;
   const PlannedStream& left_;
   const PlannedStream& right_;
   SqlLocation location_;
@@ -330,9 +381,9 @@ class JoinBuilder {
 
 }  // namespace
 
-PlannedStream CreateJoin(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
-                         const RelationColumns& columns, SqlLocation location) {
-  JoinBuilder builder(join, left, right, columns, location);
+PlannedStream CreateJoin(const Relation& relation, const PlannedStream& left, const PlannedStream& right) {
+  const auto& join = std::get<JoinRelation>(relation.operation);
+  JoinBuilder builder(relation, join, left, right);
   return join.temporal ? builder.BuildTemporalJoin(*join.temporal) : builder.Build();
 }
 

@@ -10,6 +10,7 @@
 #include "plan/result_bounds.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/result_key.h"
+#include "sql/planner/regular_join_refusals.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/sink_key.h"
 #include "sql/refusals/refusal_rules.h"
@@ -178,6 +179,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"PruneColumnsAfterReduction", PruneUnusedColumns<PruningPhase::kAfterReduction>},
     {"CreateOperators", CreateRoots},
     {"ValidateSinkKey", SelectOrderedKeyColumns},
+    {"ValidateRegularJoins", ValidateRoot<ValidateRegularJoins>},
     {"RefuseMixedTimestampRanges", ValidateRoot<RefuseMixedTimestampRanges>},
     {"RefuseUndeclaredNulls",
      [](QueryState& state) { RefuseUndeclaredNulls(*state.query.root, state.input.cast_columns); }},

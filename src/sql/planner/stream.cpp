@@ -169,9 +169,7 @@ class StreamBuilder {
     return CreateOverAggregate(over, inputs_[0], relation_.location);
   }
 
-  PlannedStream operator()(const JoinRelation& join) const {
-    return CreateJoin(join, inputs_[0], inputs_[1], relation_.columns, relation_.location);
-  }
+  PlannedStream operator()(const JoinRelation& /*join*/) const { return CreateJoin(relation_, inputs_[0], inputs_[1]); }
 
  private:
   LogicalNodePtr MakeNode(decltype(LogicalNode::operation) operation) const {

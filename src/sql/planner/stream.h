@@ -70,8 +70,6 @@ ExpressionSet MakeColumnSet(const PlannedStream& stream);
 PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location);
 PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location);
 PlannedStream CreateOverAggregate(const OverRelation& over, const PlannedStream& input, SqlLocation location);
-// `columns` are those of the join's relation.
-PlannedStream CreateJoin(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
-                         const RelationColumns& columns, SqlLocation location);
+PlannedStream CreateJoin(const Relation& relation, const PlannedStream& left, const PlannedStream& right);
 
 }  // namespace lockstep

@@ -41,13 +41,13 @@ LogicalNodePtr SelectStringOrder(const LogicalNodePtr& node) {
   if (auto* calc = std::get_if<CalcNode>(&result.operation)) {
     calc->filter = ResolveForSerializedRows(calc->filter);
     std::ranges::transform(calc->projections, calc->projections.begin(), ResolveForSerializedRows);
-  } else if (auto* window_join = std::get_if<WindowJoinNode>(&result.operation)) {
-    window_join->condition.residual = ResolveForSerializedRows(window_join->condition.residual);
-  } else if (auto* interval_join = std::get_if<IntervalJoinNode>(&result.operation)) {
-    interval_join->condition.residual = ResolveForSerializedRows(interval_join->condition.residual);
-  } else if (auto* temporal_join = std::get_if<TemporalJoinNode>(&result.operation)) {
-    temporal_join->condition.residual = ResolveForSerializedRows(temporal_join->condition.residual);
   }
+  std::visit(
+      [](auto& join) {
+        if constexpr (requires { join.condition; })
+          join.condition.residual = ResolveForSerializedRows(join.condition.residual);
+      },
+      result.operation);
   return std::make_shared<LogicalNode>(std::move(result));
 }
 

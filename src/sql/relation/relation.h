@@ -123,6 +123,8 @@ struct JoinRelation {
   JoinType type = JoinType::kInner;
   Expressions conjuncts;
   std::optional<TemporalCondition> temporal;
+  std::optional<int64_t> hinted_left_ttl_ms;
+  std::optional<int64_t> hinted_right_ttl_ms;
 };
 
 using RelationOperation = std::variant<ScanRelation, ProjectRelation, FilterRelation, UnionRelation, WindowRelation,

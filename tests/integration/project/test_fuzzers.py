@@ -63,6 +63,14 @@ def test_simulated_chains_match_the_reference(tmp_path):
     assert run_fuzzer("simulation", 40, 2, tmp_path, "--chains")["recoveries"] > 0
 
 
+@pytest.mark.parametrize(("link", "job_count"), [("native", 80), ("simulation", 30), ("flink", 15)])
+def test_regular_joins_match(link, job_count, tmp_path, request):
+    if link == "flink":
+        request.getfixturevalue("require_micromamba")
+    counts = run_fuzzer(link, job_count, 1 if link == "flink" else 2, tmp_path, "--regular-joins")
+    assert counts["queries that emit rows, with regular join with a TTL"] >= job_count
+
+
 def test_native_operators_match_the_reference_with_idle_tables(tmp_path):
     counts = run_fuzzer("native", 60, 2, tmp_path, "--idle-tables")
     assert counts["jobs that emit rows"] >= 55

@@ -46,6 +46,9 @@ QUERIES = {
     "WINDOW w AS (PARTITION BY id ORDER BY event_time RANGE INTERVAL '1' HOUR PRECEDING)",
     "temporal_join": "SELECT a.bid_id, b.fraud_score FROM bid a LEFT JOIN last_loss "
     "FOR SYSTEM_TIME AS OF a.event_time b ON a.id = b.id",
+    "regular_join": "SELECT a.bid_id, b.fraud_score FROM bid a JOIN (SELECT * FROM bid WHERE is_win) b ON a.id = b.id",
+    "regular_join_with_ttl": "SELECT /*+ STATE_TTL('a' = '80 s', 'b' = '20 s') */ a.bid_id, b.fraud_score "
+    "FROM bid a JOIN (SELECT * FROM bid WHERE is_win) b ON a.id = b.id",
     "window_join": "SELECT a.bid_id, b.fraud_score FROM hourly a JOIN (SELECT * FROM hourly WHERE is_win) b "
     f"ON a.id = b.id AND {SAME_WINDOW}",
 }

@@ -1,0 +1,342 @@
+#include "native/regular_join/regular_join_operator.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+
+#include "native/join/join_predicate.h"
+#include "native/regular_join/stored_rows.h"
+#include "native/table_flush.h"
+
+namespace lockstep {
+namespace {
+
+// The first byte of a block's header. The side follows the last two.
+constexpr char kProgressTag = 'w';
+constexpr char kStoredRowsTag = 's';
+constexpr char kPendingRowsTag = 'p';
+
+constexpr std::array kSides = {kLeftSide, kRightSide};
+constexpr size_t kMaxChunkRowCount = 4096;
+constexpr size_t kMaxChunkMatchCount = 16384;  // Unless one row has more.
+constexpr size_t kMaxEmittedRowCount = 4096;
+constexpr size_t kImmediateWorkPerRow = 4;
+
+// Each row matches the stored rows of the other side, and is then stored. Rows with many matches stay pending, and
+// Advance continues with them, so that the runtime can apply backpressure.
+class RegularJoinOperator final : public Operator {
+ public:
+  RegularJoinOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages,
+                      const TimelineView* timeline)
+      : predicate_(node, *FindJoinCondition(node)),
+        key_column_count_(FindJoinCondition(node)->keys.size()),
+        pages_(pages),
+        timeline_(timeline),
+        sides_{Side(node, kLeftSide, pages), Side(node, kRightSide, pages)} {}
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    FindFirstClock();
+    const bool had_pending_rows = HasPendingRows();
+    std::array<bool, 2> has_new_rows{};
+    for (const size_t side : kSides) has_new_rows[side] = BorrowRows(sides_[side], inputs[side]);
+    if (!had_pending_rows)
+      JoinPendingRows(kImmediateWorkPerRow * (inputs[kLeftSide].row_count + inputs[kRightSide].row_count), output);
+    for (const size_t side : kSides) {
+      if (has_new_rows[side] && !sides_[side].pending.empty()) CopyRemainingRows(sides_[side].pending.back());
+    }
+  }
+
+  void Advance(int64_t /*watermark*/, size_t row_budget, OperatorOutput& output) override {
+    FindFirstClock();
+    JoinPendingRows(std::max<size_t>(row_budget, 1), output);
+    if (timeline_ == nullptr || HasPendingRows()) return;
+    for (Side& side : sides_) side.stored.MaintainRuns(0, timeline_->GetClock(timeline_->applied_number()));
+  }
+
+  bool HasDueWork(int64_t /*watermark*/) const override { return HasPendingRows(); }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    input_watermark_ = watermark;
+    for (const Side& side : sides_) {
+      if (!side.pending.empty()) watermark = std::min(watermark, side.pending.front().watermark);
+    }
+    return watermark;
+  }
+
+  void Snapshot(StateWriter& writer) override {
+    BlockIdSequence block_ids;
+    std::string progress(1, kProgressTag);
+    ByteWriter(progress).Write(std::array{input_watermark_, first_clock_});
+    writer.Add(block_ids.GenerateId(), {std::move(progress)});
+    for (const size_t side : kSides) {
+      sides_[side].stored.Snapshot({kStoredRowsTag, static_cast<char>(side)}, block_ids, writer);
+      for (const PendingBatch& batch : sides_[side].pending) {
+        std::string header{kPendingRowsTag, static_cast<char>(side)};
+        ByteWriter(header).Write(batch.watermark);
+        WriteBlocks(header, batch.rows, MakeRowRange(batch.next_row, batch.rows.row_count), block_ids, writer);
+      }
+    }
+  }
+
+  void Restore(const StateBlock& block) override {
+    ByteReader header(block.header);
+    const char tag = header.Read<char>();
+    if (tag == kProgressTag) {
+      const auto [watermark, first_clock] = header.Read<std::array<int64_t, 2>>();
+      input_watermark_ = std::max(input_watermark_, watermark);
+      return SetFirstClock(std::max(first_clock_, first_clock));
+    }
+    Side& side = sides_.at(header.Read<uint8_t>());
+    if (tag == kStoredRowsTag) return side.stored.Restore(header, block);
+    if (block.rows.row_count != 0)
+      CopyRemainingRows(side.pending.emplace_back(PendingBatch{block.rows, header.Read<int64_t>()}));
+  }
+
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics{.state_bytes = pending_bytes_};
+    for (const Side& side : sides_) metrics += side.stored.GetMetrics();
+    return metrics;
+  }
+
+ private:
+  struct PendingBatch {
+    Batch rows;             // The stored columns, and with a TTL the clocks, which ascend.
+    int64_t watermark = 0;  // Of the inputs, before these rows.
+    uint32_t next_row = 0;
+    size_t owned_bytes = 0;
+  };
+
+  struct Side {
+    Side(const LogicalNode& node, size_t side, const std::shared_ptr<PageAllocator>& pages)
+        : input_columns(GetJoinKeyColumns(*FindJoinCondition(node), side)),
+          stored(std::get<RegularJoinNode>(node.operation).GetTtl(side), pages) {
+      const Schema& schema = node.inputs[side]->schema;
+      for (int column = 0; column < std::ssize(schema); ++column) {
+        stored_columns.push_back(static_cast<int>(std::ranges::find(input_columns, column) - input_columns.begin()));
+        if (stored_columns.back() == std::ssize(input_columns)) input_columns.push_back(column);
+      }
+      stored_types = SelectElements(GetColumnTypes(schema), input_columns);
+    }
+
+    std::vector<int> input_columns;   // By stored column: the key, and then the others.
+    std::vector<int> stored_columns;  // By input column.
+    std::vector<DataType> stored_types;
+    StoredRows stored;
+    std::deque<PendingBatch> pending;
+  };
+
+  // The next pending rows of one side, and the entries of the other side that they meet.
+  struct Chunk {
+    Batch rows;
+    std::vector<int64_t> clocks;
+    EntryBuffer entries;
+    std::vector<RunProbe> probes;
+    uint32_t joined_row_count = 0;
+    EntryBuffer matches;
+    std::vector<uint32_t> matching_rows;  // By match.
+
+    void AddMatch(size_t row, const RunEntry& entry) {
+      matches.AddEntry(entry);
+      matching_rows.push_back(row);
+    }
+  };
+  using Chunks = std::array<Chunk, 2>;
+
+  bool HasPendingRows() const { return !sides_[kLeftSide].pending.empty() || !sides_[kRightSide].pending.empty(); }
+
+  void SetFirstClock(int64_t clock) {
+    first_clock_ = clock;
+    for (Side& side : sides_) side.stored.SetFirstClock(clock);
+  }
+
+  void FindFirstClock() {
+    if (timeline_ == nullptr) return;
+    for (int64_t number = timeline_->applied_number();
+         first_clock_ == kMinWatermark && number <= timeline_->last_number(); ++number)
+      SetFirstClock(timeline_->GetClock(number));
+  }
+
+  // Returns whether it has added a pending batch.
+  bool BorrowRows(Side& side, const Batch& input) const {
+    if (input.row_count == 0) return false;
+    Batch rows{input.row_count, SelectElements(input.columns, side.input_columns)};
+    if (timeline_ != nullptr) rows.columns.push_back(input.columns.back());
+    std::vector<uint32_t> matchable_rows = MakeRowRange(0, rows.row_count);
+    if (std::erase_if(matchable_rows, [&](uint32_t row) { return predicate_.HasUnmatchableKey(rows.columns, row); }) !=
+        0)
+      rows = TakeRows(rows, matchable_rows);
+    if (matchable_rows.empty()) return false;
+    side.pending.push_back({std::move(rows), input_watermark_});
+    return true;
+  }
+
+  void CopyRemainingRows(PendingBatch& batch) {
+    batch.rows = CopyRows(batch.rows.columns, MakeRowRange(std::exchange(batch.next_row, 0), batch.rows.row_count));
+    batch.owned_bytes = batch.rows.ComputeByteSize();
+    pending_bytes_ += batch.owned_bytes;
+  }
+
+  void JoinPendingRows(size_t row_budget, OperatorOutput& output) {
+    for (size_t work_count = 0; work_count < row_budget && HasPendingRows();) {
+      Chunks chunks;
+      const std::vector<uint8_t> row_sides = SelectChunks(chunks);
+      if (!ProbeRuns(chunks, row_sides.size() == 1 ? SIZE_MAX : kMaxChunkMatchCount)) {
+        chunk_row_count_ = (row_sides.size() + 3) / 4;
+        continue;
+      }
+      const size_t row_count = ProbeTablesAndStoreRows(chunks, row_sides);
+      if (row_count < row_sides.size() || row_count == chunk_row_count_)
+        chunk_row_count_ = std::min(row_count + row_count / 4 + 1, kMaxChunkRowCount);
+      for (const size_t side : kSides) {
+        work_count += chunks[side].joined_row_count + EmitMatches(side, chunks[side], output);
+        RemovePendingRows(sides_[side], chunks[side].joined_row_count);
+      }
+      FlushTablesIfNeeded();
+    }
+  }
+
+  // Takes rows from the first pending batch of each side, by ascending clock. Returns the side of each.
+  std::vector<uint8_t> SelectChunks(Chunks& chunks) {
+    const auto get_next_row = [&](size_t side) {
+      return sides_[side].pending.front().next_row + chunks[side].clocks.size();
+    };
+    const auto get_next_clock = [&](size_t side) {
+      return timeline_ == nullptr
+                 ? kMinWatermark
+                 : sides_[side].pending.front().rows.columns.back()->data<int64_t>()[get_next_row(side)];
+    };
+    std::vector<uint8_t> row_sides;
+    while (row_sides.size() < chunk_row_count_) {
+      const bool is_left =
+          sides_[kRightSide].pending.empty() ||
+          (!sides_[kLeftSide].pending.empty() && get_next_clock(kLeftSide) <= get_next_clock(kRightSide));
+      const size_t side = row_sides.emplace_back(is_left ? kLeftSide : kRightSide);
+      chunks[side].clocks.push_back(get_next_clock(side));
+      if (get_next_row(side) == sides_[side].pending.front().rows.row_count) break;
+    }
+    for (const size_t side : kSides) {
+      Chunk& chunk = chunks[side];
+      if (chunk.clocks.empty()) continue;
+      const PendingBatch& batch = sides_[side].pending.front();
+      chunk.rows = TakeRows(batch.rows, MakeRowRange(batch.next_row, get_next_row(side)));
+      chunk.rows.columns.resize(sides_[side].stored_types.size());
+      chunk.entries = sides_[side].stored.PrepareRows(chunk.rows, key_column_count_);
+      chunk.probes.reserve(chunk.clocks.size());
+      for (size_t row = 0; row < chunk.clocks.size(); ++row)
+        chunk.probes.push_back(sides_[1 - side].stored.CreateProbe(chunk.entries.GetEntry(row), chunk.clocks[row]));
+    }
+    return row_sides;
+  }
+
+  // Returns false if the runs have more than `max_match_count` matches.
+  bool ProbeRuns(Chunks& chunks, size_t max_match_count) {
+    size_t match_count = 0;
+    for (const size_t side : kSides) {
+      Chunk& chunk = chunks[side];
+      sides_[1 - side].stored.ProbeRuns(chunk.probes, [&](size_t row, const RunEntry& entry) {
+        if (++match_count <= max_match_count) return chunk.AddMatch(row, entry);
+        chunk.probes[row].max_time = kMinWatermark;
+      });
+    }
+    return match_count <= max_match_count;
+  }
+
+  // Returns the number of rows that it has joined, which is at least 1.
+  size_t ProbeTablesAndStoreRows(Chunks& chunks, std::span<const uint8_t> row_sides) {
+    constexpr size_t kPrefetchDistance = 8;
+    size_t row_count = 0;
+    for (size_t match_count = 0; row_count < row_sides.size() && match_count < kMaxChunkMatchCount; ++row_count) {
+      const size_t side = row_sides[row_count];
+      const StoredRows& other_rows = sides_[1 - side].stored;
+      Chunk& chunk = chunks[side];
+      const uint32_t row = chunk.joined_row_count++;
+      if (row + kPrefetchDistance < chunk.probes.size()) {
+        for (const Side& table : sides_) table.stored.PrefetchKey(chunk.probes[row + kPrefetchDistance].hash);
+      }
+      other_rows.ProbeTable(chunk.probes[row], [&](const RunEntry& entry) {
+        chunk.AddMatch(row, entry);
+        match_count += other_rows.GetRowCount(entry);
+      });
+      sides_[side].stored.AddRow(chunk.entries.GetEntry(row), chunk.clocks[row]);
+    }
+    return row_count;
+  }
+
+  // Returns the number of pairs that it has tested.
+  size_t EmitMatches(size_t side, const Chunk& chunk, OperatorOutput& output) const {
+    if (chunk.matches.empty()) return 0;
+    const Side& other = sides_[1 - side];
+    std::array<Batch, 2> rows;
+    rows[side] = chunk.rows;
+    rows[1 - side] = other.stored.DecodeRows(chunk.matches, other.stored_types, key_column_count_);
+    RowPairs pairs;
+    size_t pair_count = 0;
+    for (uint32_t match = 0; match < chunk.matches.size(); ++match) {
+      if (chunk.matching_rows[match] >= chunk.joined_row_count) continue;
+      for (int64_t count = other.stored.GetRowCount(chunk.matches.GetEntry(match)); count > 0; --count) {
+        pairs[side].push_back(chunk.matching_rows[match]);
+        pairs[1 - side].push_back(match);
+        if (++pair_count % kMaxEmittedRowCount == 0) EmitPairs(rows, std::exchange(pairs, {}), output);
+      }
+    }
+    EmitPairs(rows, std::move(pairs), output);
+    return pair_count;
+  }
+
+  void EmitPairs(const std::array<Batch, 2>& rows, RowPairs pairs, OperatorOutput& output) const {
+    const auto load_column = [&](size_t side, int column, std::span<const uint32_t> selected_rows) {
+      return TakeRowsOrNulls(*rows[side].columns[sides_[side].stored_columns[column]], selected_rows);
+    };
+    if (predicate_.has_residual() && !pairs.front().empty()) {
+      const std::vector<uint8_t> is_matched = predicate_.MatchPairs(pairs, load_column);
+      std::vector<uint32_t> kept_pairs = MakeRowRange(0, is_matched.size());
+      std::erase_if(kept_pairs, [&](uint32_t pair) { return is_matched[pair] == 0; });
+      for (std::vector<uint32_t>& side_rows : pairs) KeepElements(kept_pairs, side_rows);
+    }
+    Batch results{.row_count = pairs.front().size()};
+    if (results.row_count == 0) return;
+    for (const size_t side : kSides) {
+      for (int column = 0; column < std::ssize(sides_[side].stored_columns); ++column)
+        results.columns.push_back(load_column(side, column, pairs[side]));
+    }
+    output.Emit(0, std::move(results));
+  }
+
+  void RemovePendingRows(Side& side, uint32_t row_count) {
+    if (row_count == 0) return;
+    side.stored.MaintainRuns(row_count, kMinWatermark);
+    PendingBatch& batch = side.pending.front();
+    batch.next_row += row_count;
+    if (batch.next_row < batch.rows.row_count) return;
+    pending_bytes_ -= batch.owned_bytes;
+    side.pending.pop_front();
+  }
+
+  void FlushTablesIfNeeded() {
+    for (Side& side : sides_) {
+      if (const size_t bytes = side.stored.GetTableBytes(); ShouldFlushTable(*pages_, bytes, bytes))
+        side.stored.FlushTable();
+    }
+  }
+
+  JoinPredicate predicate_;
+  size_t key_column_count_;
+  std::shared_ptr<PageAllocator> pages_;
+  const TimelineView* timeline_;
+  std::array<Side, 2> sides_;
+  size_t pending_bytes_ = 0;
+  size_t chunk_row_count_ = kMaxChunkRowCount;
+  int64_t first_clock_ = kMinWatermark;
+  // Derived rows carry no watermark, and only GetOutputWatermark is called for every epoch.
+  mutable int64_t input_watermark_ = kMinWatermark;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> CreateRegularJoinOperator(const LogicalNode& node,
+                                                    const std::shared_ptr<PageAllocator>& pages,
+                                                    const TimelineView* timeline) {
+  return std::make_unique<RegularJoinOperator>(node, pages, timeline);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "plan/logical_plan.h"
+#include "sql/relation/relation.h"
+
+// The regular joins whose rows depend on Flink's choice of a state layout. Both functions throw PlanError.
+namespace lockstep {
+
+// If an input has a unique key, Flink keeps only the last row of each value, and nothing enforces that of a file.
+void RefuseUnenforcedKeys(const Relation& join_input, SqlLocation location);
+
+// Checks each regular join of the plan, once it has its TTL.
+void ValidateRegularJoins(const LogicalNode& root);
+
+}  // namespace lockstep
