@@ -97,4 +97,21 @@ void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t n
   DeleteAbandonedParts(store, job, next_id);
 }
 
+void DeleteCheckpoints(ObjectStore& store, const std::string& job_id, uint64_t next_id) {
+  for (const ObjectInfo& object : store.List(GetPartPrefix(job_id), "")) {
+    const int shard_index = ParseShardIndex(job_id, object.key);
+    if (object.key >= GetPartKey(job_id, shard_index, 1, 0, 0) &&
+        object.key < GetPartKey(job_id, shard_index, next_id, 0, 0))
+      store.Delete(object.key);
+  }
+  const auto delete_range = [&](const std::string& prefix, const std::string& end_key) {
+    for (const ObjectInfo& object : store.List(prefix, "")) {
+      if (object.key < end_key) store.Delete(object.key);
+    }
+  };
+  const std::string first_later_key = GetManifestKey(job_id, next_id, /*nonce=*/0);
+  delete_range(GetManifestPrefix(job_id), first_later_key);
+  delete_range(GetDefinitionKey(GetManifestPrefix(job_id)), GetDefinitionKey(first_later_key));
+}
+
 }  // namespace lockstep

@@ -41,4 +41,8 @@ void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job
 // `next_id`. `may_be_resubmitted` says that the job may be admitted again during the call.
 void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted);
 
+// For a job that the log no longer has. A restore may import its savepoint again, with keys from `next_id` on, so the
+// objects whose keys an import would repeat stay: imported parts and the trails.
+void DeleteCheckpoints(ObjectStore& store, const std::string& job_id, uint64_t next_id);
+
 }  // namespace lockstep

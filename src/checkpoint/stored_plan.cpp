@@ -39,8 +39,7 @@ LogicalPlan LoadStoredPlan(const proto::JobSpec& spec, const LogicalPlan* submit
       return;
     }
     for (auto& [key, option] : table.options) {
-      if (!option.unexpanded_value.empty())
-        option = ExpandEnvironmentVariables(key, {option.unexpanded_value, option.location});
+      if (!option.unexpanded_value.empty()) option = ExpandReferences(key, {option.unexpanded_value, option.location});
     }
   });
   return plan;

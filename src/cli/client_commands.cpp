@@ -154,12 +154,17 @@ void AddSubmitCommand(CLI::App& app) {
 void AddStatusCommand(CLI::App& app) {
   auto client = std::make_shared<ClientArguments>();
   CLI::App& command = *app.add_subcommand("status", "Show a cluster's nodes, jobs, queries and watermarks");
-  command.add_option("name", client->job_name, "Show only this job");
+  CLI::Option* name = command.add_option("name", client->job_name, "Show only this job");
   auto prints_json = std::make_shared<bool>(false);
-  command.add_flag("--json", *prints_json, "Print the API's JSON document");
+  CLI::Option* json = command.add_flag("--json", *prints_json, "Print the API's JSON document");
+  auto prints_sql = std::make_shared<bool>(false);
+  command.add_flag("--sql", *prints_sql, "Print the job's SQL instead")->needs(name)->excludes(json);
   client->AddTo(command);
   command.footer("Examples:\n  lockstep status\n  lockstep status invoices --json --url http://127.0.0.1:7471");
-  command.callback([client, prints_json] {
+  command.callback([client, prints_json, prints_sql] {
+    if (*prints_sql)
+      return fmt::print(
+          "{}", SendApiRequest(client->CreateOptions(), client->GetJobPath() + "/sql")["sql"].get<std::string>());
     const bool is_cluster = client->job_name.empty();
     const Json status = SendApiRequest(client->CreateOptions(), is_cluster ? "/api/v1/status" : client->GetJobPath());
     fmt::print("{}", *prints_json ? status.dump(2) + "\n"
@@ -180,6 +185,22 @@ void AddStopCommand(CLI::App& app) {
     const Json job = WaitForEnd(options, job_path, SendApiRequest(options, job_path + "/stop", Json::object()), true);
     AcknowledgeStop(options);
     ReportEnd(job);
+  });
+}
+
+void AddDeleteCommand(CLI::App& app) {
+  auto client = std::make_shared<ClientArguments>();
+  CLI::App& command = *app.add_subcommand("delete", "Delete an ended job and its checkpoints; its output stays");
+  command.add_option("name", client->job_name, "The job")->required();
+  auto discards_output = std::make_shared<bool>(false);
+  command.add_flag("--discard-output", *discards_output,
+                   "Delete a job that has not drained, with its unpublished rows");
+  client->AddTo(command);
+  command.footer("Example:\n  lockstep delete invoices --store s3://bucket/cluster");
+  command.callback([client, discards_output] {
+    SendApiRequest(client->CreateOptions(),
+                   fmt::format("{}/delete?discard_output={}", client->GetJobPath(), *discards_output), Json::object());
+    fmt::print("Job '{}' is deleted.\n", client->job_name);
   });
 }
 

@@ -96,6 +96,10 @@ void NodeArguments::AddTo(CLI::App& command) {
   command.add_flag("--fixed-shares", has_fixed_shares,
                    "Divide the work by the nodes' weights only, whatever their load");
   AddTokenOption(command, token_path);
+  command
+      .add_option("--monitoring-token-file", monitoring_token_path,
+                  "File with a read-only token (default: the variable LOCKSTEP_MONITORING_TOKEN)")
+      ->type_name("FILE");
   auto* certificate = command.add_option("--tls-certificate", certificate_path,
                                          "PEM certificate of the HTTP API (default: derived from the token)");
   auto* key = command.add_option("--tls-key", private_key_path, "PEM private key of --tls-certificate");
@@ -120,10 +124,10 @@ void AddTokenOption(CLI::App& command, std::string& token_path) {
       ->type_name("FILE");
 }
 
-std::shared_ptr<const ClusterToken> LoadClusterToken(const std::string& token_path) {
+std::shared_ptr<const ClusterToken> LoadClusterToken(const std::string& token_path, const char* variable_name) {
   std::string secret;
   if (token_path.empty()) {
-    const char* variable = std::getenv("LOCKSTEP_TOKEN");
+    const char* variable = std::getenv(variable_name);
     if (variable == nullptr || *variable == '\0') return nullptr;
     secret = variable;
   } else if (std::ifstream file(token_path); !std::getline(file, secret)) {

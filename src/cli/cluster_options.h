@@ -42,6 +42,7 @@ struct NodeArguments {
   std::string spill_directory;
   std::string api_address;
   std::string token_path;
+  std::string monitoring_token_path;
   std::string certificate_path;
   std::string private_key_path;
   std::string log_level = "info";
@@ -59,7 +60,8 @@ struct NodeArguments {
 void AddStoreOption(CLI::App& command, std::string& store);
 void AddTokenOption(CLI::App& command, std::string& token_path);
 
-// Reads the file, or else LOCKSTEP_TOKEN. Returns nullptr if there is neither. Throws PlanError.
-std::shared_ptr<const ClusterToken> LoadClusterToken(const std::string& token_path);
+// Reads the file, or else the variable. Returns nullptr if there is neither. Throws PlanError.
+std::shared_ptr<const ClusterToken> LoadClusterToken(const std::string& token_path,
+                                                     const char* variable_name = "LOCKSTEP_TOKEN");
 
 }  // namespace lockstep

@@ -18,6 +18,7 @@ void AddReferenceCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStopCommand(CLI::App& app);
+void AddDeleteCommand(CLI::App& app);
 void AddSubmitCommand(CLI::App& app);
 void AddVerifyCommand(CLI::App& app);
 

@@ -22,6 +22,7 @@ int RunCommand(int argc, char** argv) {
   lockstep::AddSubmitCommand(app);
   lockstep::AddStatusCommand(app);
   lockstep::AddStopCommand(app);
+  lockstep::AddDeleteCommand(app);
   lockstep::AddVerifyCommand(app);
   lockstep::AddAuditCommand(app);
   lockstep::AddSavepointCommand(app);

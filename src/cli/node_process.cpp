@@ -174,6 +174,9 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
   if (!arguments.upgrade_delay.empty()) configuration.node.upgrade_delay = ParseUpgradeDelay(arguments.upgrade_delay);
 
   const std::shared_ptr<const ClusterToken> token = LoadClusterToken(arguments.token_path);
+  const auto monitoring_token = LoadClusterToken(arguments.monitoring_token_path, "LOCKSTEP_MONITORING_TOKEN");
+  if (monitoring_token != nullptr && (token == nullptr || token->Matches(monitoring_token->secret())))
+    throw PlanError("a monitoring token needs a cluster token that differs from it");
   if (token == nullptr && !arguments.certificate_path.empty())
     throw PlanError("--tls-certificate needs a cluster token");
   configuration.transport = {
@@ -182,7 +185,11 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
       .token = token};
   if (!arguments.api_address.empty()) {
     configuration.api = {ParseListenAddress(arguments.api_address, arguments, token != nullptr),
-                         arguments.advertised_host, token, arguments.certificate_path, arguments.private_key_path};
+                         arguments.advertised_host,
+                         token,
+                         arguments.certificate_path,
+                         arguments.private_key_path,
+                         monitoring_token};
   }
   return configuration;
 }

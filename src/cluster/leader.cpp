@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/garbage_collection.h"
 #include "cluster/handover/retirement.h"
 #include "cluster/transport/view_channel.h"
 
@@ -31,6 +32,16 @@ constexpr Duration kFailedVersionRemovalInterval = std::chrono::minutes(2);
 constexpr int kMaxLoadingJobCount = 4;  // Each holds a plan in memory.
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
+
+
+// Returns an empty string if nothing in the record forbids it.
+std::string FindDeletionObstacle(const proto::JobRecord& record, bool discards_output) {
+  if (record.has_successor()) return "its record keeps it retired, and its successor reads its audit trail";
+  // A successor that has never run holds the state of a job that cannot resume.
+  if (discards_output || (record.has_predecessor() ? record.is_drained() : IsJobDrained(record))) return "";
+  return "it has not drained, so its checkpoint may hold unpublished rows. Resume and stop it, or give "
+         "--discard-output";
+}
 
 }  // namespace
 
@@ -431,6 +442,30 @@ void Leader::StopJob(const std::string& name, Task on_durable) {
   if (job != jobs_.end() && !admitting_names_.contains(name)) job->second->Stop();
   // The append also proves that this node still leads, and so knows the job's state.
   log_.Persist(scope_.Guard(std::move(on_durable)));
+}
+
+void Leader::DeleteJob(const std::string& name, bool discards_output, const Task& on_deleted,
+                       const FailureHandler& on_failure) {
+  auto& records = *log_.entry().mutable_jobs();
+  const auto record = std::find_if(records.begin(), records.end(), [&](const auto& job) { return job.name() == name; });
+  const bool is_running = admitting_names_.contains(name) || (jobs_.contains(name) && !jobs_.at(name)->has_ended());
+  const std::string obstacle = is_running                ? "it is running; stop it first"
+                               : record == records.end() ? "the cluster has no such job"
+                                                         : FindDeletionObstacle(*record, discards_output);
+  if (!obstacle.empty())
+    return on_failure(
+        DescribeFailure(std::make_exception_ptr(PlanError("job '{}' cannot be deleted: {}", name, obstacle))));
+  const auto delete_checkpoints = [store = context_.store, job_id = record->job_id(), next_id = log_.IssueId()] {
+    DeleteCheckpoints(*store, job_id, next_id);
+  };
+  const FailureHandler report_remains = [name, job_id = record->job_id(), on_failure](const proto::Failure& failure) {
+    on_failure(DescribeFailure(std::make_exception_ptr(JobError(
+        "job '{}' is deleted, but objects with its id {} remain in the store: {}", name, job_id, failure.message()))));
+  };
+  monitors_.erase(name);
+  jobs_.erase(name);
+  records.erase(record);
+  log_.Persist(scope_.Guard([=, this] { scope_.RunBlocking(delete_checkpoints, on_deleted, report_remains); }));
 }
 
 JobStatus Leader::GetCoordinatorStatus(const proto::JobRecord& record) const {

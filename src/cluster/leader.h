@@ -71,6 +71,11 @@ class Leader {
   // Does nothing to a job that is not running. `on_durable` runs once the log has the request, unless the term ends.
   void StopJob(const std::string& name, Task on_durable = [] {});
 
+  // Removes an ended job from the log, and then deletes its checkpoints. Without `discards_output`, it must have
+  // drained.
+  void DeleteJob(const std::string& name, bool discards_output, const Task& on_deleted,
+                 const FailureHandler& on_failure);
+
   ClusterStatus GetStatus() const;
 
   // Calls `visit` for each active job that this leader has compiled.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "checkpoint/retrying_store.h"
+#include "common/authentication_error.h"
 #include "common/spill_disk_error.h"
 
 namespace lockstep {
@@ -44,6 +45,8 @@ proto::Failure DescribeFailure(const std::exception_ptr& error) {
     set_failure(proto::Failure::STORE_UNAVAILABLE, exception.what());
   } catch (const SpillDiskError& exception) {
     set_failure(proto::Failure::SPILL_DISK_ERROR, exception.what());
+  } catch (const AuthenticationError& exception) {
+    set_failure(proto::Failure::AUTHENTICATION_ERROR, exception.what());
   } catch (const TransientError& exception) {
     set_failure(proto::Failure::TRANSIENT, exception.what());
   } catch (const PlanError& exception) {

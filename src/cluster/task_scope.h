@@ -39,7 +39,7 @@ proto::Failure DescribeFailure(const std::exception_ptr& error);
 
 inline bool IsTransient(const proto::Failure& failure) {
   return failure.kind() == proto::Failure::TRANSIENT || failure.kind() == proto::Failure::STORE_UNAVAILABLE ||
-         failure.kind() == proto::Failure::SPILL_DISK_ERROR;
+         failure.kind() == proto::Failure::SPILL_DISK_ERROR || failure.kind() == proto::Failure::AUTHENTICATION_ERROR;
 }
 
 // Posts callbacks to an executor, and drops those that have not run when it is cancelled or destroyed. They may

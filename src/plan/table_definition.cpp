@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 
 #include "plan/surrogate_marker.h"
 
@@ -37,25 +39,48 @@ DataType GetFieldType(const TableDefinition& table, const FieldPath& path) {
   return *type;
 }
 
-TableOption ExpandEnvironmentVariables(const std::string& key, const TableOption& option) {
-  constexpr std::string_view kPrefix = "${env:";
-  if (option.value.find(kPrefix) == std::string::npos) return option;
+namespace {
+
+std::string ReadVariable(const std::string& name, const std::string& key, SqlLocation location) {
+  if (const char* value = std::getenv(name.c_str())) return value;
+  throw PlanError(location, "option '{}' needs the environment variable '{}', which is not set", key, name);
+}
+
+std::string ReadSecretFile(const std::filesystem::path& path, const std::string& key, SqlLocation location) {
+  constexpr uintmax_t kMaxFileSize = 1 << 20;
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  const auto refuse_file = [&](std::string_view reason) {
+    return PlanError(location, "option '{}' needs the file '{}': {}", key, path.string(), reason);
+  };
+  if (!path.is_absolute()) throw refuse_file("the path must be absolute");
+  std::error_code error;
+  if (std::filesystem::file_size(path, error) > kMaxFileSize)
+    throw refuse_file(error ? error.message() : "it exceeds 1 MiB");
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw refuse_file(std::generic_category().message(errno));
+  std::string text(std::istreambuf_iterator<char>(file), {});
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return text.erase(text.find_last_not_of("\r\n") + 1);
+}
+
+}  // namespace
+
+TableOption ExpandReferences(const std::string& key, const TableOption& option) {
   std::string result;
   std::string_view rest = option.value;
-  for (size_t begin = rest.find(kPrefix); begin != std::string_view::npos; begin = rest.find(kPrefix)) {
+  for (size_t begin = 0; (begin = std::min(rest.find("${env:"), rest.find("${file:"))) != std::string_view::npos;) {
     result += rest.substr(0, begin);
-    rest.remove_prefix(begin + kPrefix.size());
+    rest.remove_prefix(begin);
+    const std::string_view prefix = rest.substr(0, rest.find(':') + 1);
     const size_t end = rest.find('}');
     if (end == std::string_view::npos)
-      throw PlanError(option.location, "option '{}' has ${{env: without a closing }}", key);
-    const std::string name(rest.substr(0, end));
-    const char* value = std::getenv(name.c_str());
-    if (value == nullptr)
-      throw PlanError(option.location, "option '{}' needs the environment variable '{}', which is not set", key, name);
-    result += value;
+      throw PlanError(option.location, "option '{}' has {} without a closing }}", key, prefix);
+    const std::string name(rest.substr(prefix.size(), end - prefix.size()));
+    result +=
+        prefix == "${env:" ? ReadVariable(name, key, option.location) : ReadSecretFile(name, key, option.location);
     rest.remove_prefix(end + 1);
   }
-  return {result.append(rest), option.location, option.value};
+  return rest.size() == option.value.size() ? option : TableOption{result.append(rest), option.location, option.value};
 }
 
 }  // namespace lockstep

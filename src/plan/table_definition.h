@@ -13,11 +13,12 @@ namespace lockstep {
 struct TableOption {
   std::string value;
   SqlLocation location;
-  std::string unexpanded_value;  // As written, if `value` has replaced a ${env:NAME} in it. Otherwise empty.
+  std::string unexpanded_value;  // As written, if `value` has replaced a reference in it. Otherwise empty.
 };
 
-// Returns `option` with each ${env:NAME} replaced by that environment variable. Throws PlanError if one is not set.
-TableOption ExpandEnvironmentVariables(const std::string& key, const TableOption& option);
+// Returns `option` with each ${env:NAME} replaced by that environment variable, and each ${file:PATH} by that file's
+// text without its final line ends. Throws PlanError if one is missing.
+TableOption ExpandReferences(const std::string& key, const TableOption& option);
 
 // A column that a connector provides or accepts outside the record's payload.
 struct MetadataColumn {

@@ -1,12 +1,14 @@
 #include "server/api_server.h"
 
 #include <httplib.h>
+#include <re2/re2.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
 #include <thread>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
 #include "server/api_client.h"
 #include "server/http_server.h"
 #include "server/job_submission.h"
@@ -18,6 +20,7 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr char kSqlPathPattern[] = "/api/v1/jobs/([^/]{1,64})/sql";
 constexpr size_t kMaxRequestBytes = size_t{16} << 20;
 constexpr int kMaxRequestDepth = 4;
 constexpr int kMaxRequestTokenCount = 1000;
@@ -34,6 +37,10 @@ struct Reply {
 using ReplyHandler = std::function<void(Reply reply)>;
 
 Reply MakeErrorReply(int status, const std::string& message) { return {status, {{"error", message}}}; }
+
+Reply MakeMissingJobReply(const std::string& name) {
+  return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));
+}
 
 Reply MakeFailureReply(const proto::Failure& failure) {
   if (failure.kind() != proto::Failure::PLAN_ERROR)
@@ -110,7 +117,7 @@ Reply ReadJob(Node& node, const std::string& name) {
                      job.last_failure.empty();
         return Reply{200, FormatJobStatus(job)};
       }
-      return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));
+      return MakeMissingJobReply(name);
     });
     if (!is_loading || std::chrono::steady_clock::now() > deadline) return reply;
     std::this_thread::sleep_for(kTickInterval / 4);
@@ -159,6 +166,29 @@ Reply StopJob(Node& node, const std::string& name) {
   return reply.status == 200 ? ReadJob(node, name) : reply;
 }
 
+Reply DeleteJob(Node& node, const std::string& name, bool discards_output) {
+  if (Reply job = ReadJob(node, name); job.status != 200) return job;
+  return AskLeader(node, [name, discards_output](Leader& leader, const ReplyHandler& reply) {
+    leader.DeleteJob(
+        name, discards_output, [reply] { reply({200, Json::object()}); },
+        [reply](const proto::Failure& failure) { reply(MakeFailureReply(failure)); });
+  });
+}
+
+Reply ReadJobSql(Node& node, const std::string& name, const std::string& store_location) {
+  return QueryStatus(node, [&](const ClusterStatus& status) {
+    const auto job = std::ranges::find(status.jobs, name, [](const JobStatus& entry) { return entry.record.name(); });
+    if (job == status.jobs.end()) return MakeMissingJobReply(name);
+    const std::string sql =
+        job->manifest != nullptr
+            ? job->manifest->spec().sql()
+            : ReadManifest(*OpenObjectStore(store_location), job->record.manifest_key()).spec().sql();
+    if (sql.empty())
+      return MakeErrorReply(404, fmt::format("job '{}' is of 'lockstep run', which stores no SQL", name));
+    return Reply{200, {{"sql", sql}}};
+  });
+}
+
 // The exit of the process closes the connection, so the client returns when the run's port and store are free.
 Reply AcknowledgeStop(Node& node) {
   const Reply reply = AskLeader(node, [&node](Leader&, const ReplyHandler& send_reply) {
@@ -177,11 +207,17 @@ bool HasLoopbackHost(const std::string& host_header) {
   }
 }
 
-bool AuthenticateRequest(const ClusterToken* token, const httplib::Request& request, bool is_trusted_user) {
-  if (token == nullptr) return is_trusted_user;
+bool HasBearerToken(const httplib::Request& request, const ClusterToken* token) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string authorization = request.get_header_value("Authorization");
-  return authorization.starts_with(kScheme) && token->Matches(authorization.substr(kScheme.size()));
+  return token != nullptr && authorization.starts_with(kScheme) && token->Matches(authorization.substr(kScheme.size()));
+}
+
+bool AuthenticateRequest(const ApiServerOptions& options, const httplib::Request& request, bool is_trusted_user) {
+  if (options.token == nullptr) return is_trusted_user;
+  const bool is_read = request.method == "GET" || request.method == "HEAD";
+  return HasBearerToken(request, options.token.get()) ||
+         (is_read && HasBearerToken(request, options.monitoring_token.get()));
 }
 
 // Metrics hold no records, and a local collector usually has a user of its own.
@@ -193,12 +229,17 @@ bool IsPublicRequest(const httplib::Request& request, const ClusterToken* token)
 
 // Without a token, any web page that the operator visits can send requests to a loopback port, directly or through a
 // DNS name of its own.
-std::optional<Reply> FindRefusal(const httplib::Request& request, const ClusterToken* token) {
+std::optional<Reply> FindRefusal(const httplib::Request& request, const ApiServerOptions& options) {
+  const ClusterToken* token = options.token.get();
   const std::string host = request.get_header_value("Host");
   if (token == nullptr && !HasLoopbackHost(host))
     return MakeErrorReply(403, "the Host header must be a loopback address");
   if (request.has_header("Origin") && request.get_header_value("Origin") != (token ? "https://" : "http://") + host) {
     return MakeErrorReply(403, "cross-origin requests are refused");
+  }
+  if (HasBearerToken(request, options.monitoring_token.get()) &&
+      (!HttpServer::IsAuthenticated(request) || RE2::FullMatch(request.path, kSqlPathPattern))) {
+    return MakeErrorReply(403, "the monitoring token can neither change anything nor read a job's SQL");
   }
   if (!HttpServer::IsAuthenticated(request) && !IsPublicRequest(request, token)) {
     if (token == nullptr) {
@@ -273,7 +314,7 @@ void CheckApiCertificate(const ApiServerOptions& options) {
 ApiServer::ApiServer(ApiServerOptions options)
     : options_(std::move(options)),
       server_(std::make_unique<HttpServer>(options_.listen_address, CreateTlsContext(options_),
-                                           std::bind_front(AuthenticateRequest, options_.token.get()))) {
+                                           std::bind_front(AuthenticateRequest, options_))) {
   server_->set_payload_max_length(kMaxRequestBytes);
   server_->set_exception_handler(WriteException);
   server_->set_error_handler(httplib::Server::HandlerWithResponse(AddErrorBody));
@@ -290,7 +331,7 @@ void ApiServer::Start(Node& node) {
   const auto monitoring = std::make_shared<MonitoringEndpoints>(node);
   const std::string node_id = std::to_string(node.node_id());
   server_->set_pre_routing_handler([this, monitoring, node_id](const Request& request, httplib::Response& response) {
-    std::optional<Reply> refusal = FindRefusal(request, options_.token.get());
+    std::optional<Reply> refusal = FindRefusal(request, options_);
     if (!refusal && request.has_header(kNodeIdHeader) && request.get_header_value(kNodeIdHeader) != node_id) {
       refusal = MakeErrorReply(503, fmt::format("the store's leader has ended, and another node listens on {}", url_));
     }
@@ -306,6 +347,14 @@ void ApiServer::Start(Node& node) {
                CreateHandler([&node](const Request& request) { return ReadJob(node, request.matches[1]); }));
   server_->Post("/api/v1/jobs/([^/]{1,64})/stop",
                 CreateHandler([&node](const Request& request) { return StopJob(node, request.matches[1]); }));
+  server_->Get(kSqlPathPattern, CreateHandler([this, &node](const Request& request) {
+                 return ReadJobSql(node, request.matches[1], options_.store_location);
+               }));
+  server_->Post("/api/v1/jobs/([^/]{1,64})/delete", CreateHandler([this, &node](const Request& request) {
+                  if (!options_.accepts_jobs)
+                    throw PlanError("'lockstep run' deletes no job; remove its store instead");
+                  return DeleteJob(node, request.matches[1], request.get_param_value("discard_output") == "true");
+                }));
   server_->Post("/api/v1/acknowledge-stop", CreateHandler([&node](const Request&) { return AcknowledgeStop(node); }));
   server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");

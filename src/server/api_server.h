@@ -19,6 +19,7 @@ struct ApiServerOptions {
   // PEM files. Without them the server presents the token's certificate.
   std::string certificate_path;
   std::string private_key_path;
+  std::shared_ptr<const ClusterToken> monitoring_token;  // Optional. It permits every GET but that of a job's SQL.
   bool accepts_jobs = true;
   std::string store_location;  // Of a cluster, for dry runs.
 };

@@ -29,8 +29,9 @@ void ForEachMatch(std::string_view text, const RE2& pattern, const std::function
 
 // Users leave '@' in a name and '/' in a password unescaped, so a password extends to the last '@' of its URL.
 std::vector<re2::StringPiece> ListUrlPasswords(std::string_view text) {
-  static const RE2 kUserInfo = CompilePattern(R"((?:\$\{env:\w+\}|\$[^{\s'/:]|[^\s'/:\[$])*\$?:((?:[^\s']|'')+)@)");
-  static const RE2 kPortAndPath = CompilePattern(R"((?:\d+|\$\{env:\w+\})(?:,[^/@]*)?/.*)");
+  static const RE2 kUserInfo =
+      CompilePattern(R"((?:\$\{(?:env|file):[^}]+\}|\$[^{\s'/:]|[^\s'/:\[$])*\$?:((?:[^\s']|'')+)@)");
+  static const RE2 kPortAndPath = CompilePattern(R"((?:\d+|\$\{(?:env|file):[^}]+\})(?:,[^/@]*)?/.*)");
   constexpr std::string_view kSchemeEnd = "://";
   std::vector<re2::StringPiece> passwords;
   for (size_t begin = text.find(kSchemeEnd); begin != std::string_view::npos; begin = text.find(kSchemeEnd)) {
@@ -46,8 +47,8 @@ std::vector<re2::StringPiece> ListUrlPasswords(std::string_view text) {
 
 // Whether `value` has literal text where a credential belongs.
 bool HasLiteralCredential(std::string_view key, re2::StringPiece value) {
-  static const RE2 kReferences = CompilePattern(R"((?:\$\{env:[^}]+\}|[\s"'])*)");
-  static const RE2 kUserName = CompilePattern(R"((?:\$\{env:[^}]+\}|[^:$])*:)");
+  static const RE2 kReferences = CompilePattern(R"((?:\$\{(?:env|file):[^}]+\}|[\s"'])*)");
+  static const RE2 kUserName = CompilePattern(R"((?:\$\{(?:env|file):[^}]+\}|[^:$])*:)");
   static const RE2 kLoginOption = CompilePattern(R"(([\w.-]+)\s*=\s*("(?:\\.|[^"\\])*"|''.*?''|[^\s;]+))");
   if (key.find("jaas") == std::string_view::npos) {
     if (key.ends_with("info")) RE2::Consume(&value, kUserName);
@@ -72,7 +73,7 @@ bool HasLiteralUrlParameter(std::string_view text) {
 [[noreturn]] void RefuseSecret(SqlLocation location, std::string_view subject) {
   throw PlanError(location,
                   "{} holds a secret, and the cluster would store it. Write ${{env:NAME}} instead, and set NAME in the "
-                  "environment of every node",
+                  "environment of every node; or write ${{file:PATH}}",
                   subject);
 }
 

@@ -346,7 +346,8 @@ void JobCoordinator::HandleFailure(const proto::Failure& failure) {
   const bool has_never_started = GetRecord().shard_count() == 0;
   const bool lacks_spill_disks = failure.kind() == proto::Failure::SPILL_DISK_ERROR && view_ &&
                                  std::ranges::all_of(view_->members(), &proto::Member::has_read_only_spill_directory);
-  if (!IsTransient(failure) || lacks_spill_disks ||
+  const bool has_wrong_credential = has_never_started && failure.kind() == proto::Failure::AUTHENTICATION_ERROR;
+  if (!IsTransient(failure) || lacks_spill_disks || has_wrong_credential ||
       (has_never_started && context_.environment.GetMonotonicTime() - creation_time_ > kFirstStartTimeout)) {
     return EndJob(proto::JobRecord::FAILED, failure.message());
   }

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "connectors/jdbc/postgres_table.h"
+#include "plan/secret_reloader.h"
 
 namespace lockstep {
 namespace {
@@ -105,6 +106,8 @@ JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role) {
   // As in the JDBC driver, the URL takes precedence.
   if (const auto user = options.FindString("username")) jdbc.endpoint.parameters.try_emplace("user", *user);
   if (const auto password = options.FindString("password")) jdbc.endpoint.parameters.try_emplace("password", *password);
+  jdbc.endpoint.reload_secrets =
+      CreateSecretReloader(table, [](OptionReader& current) { return ReadJdbcOptions(current, "").endpoint; });
   options.GetChoice("driver", {"org.postgresql.Driver"});
   options.GetDurationMs("connection.max-retry-timeout", 0);
   options.GetChoice("filter.handling.policy", {"always", "never"});

@@ -11,6 +11,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "common/authentication_error.h"
 #include "common/error.h"
 
 namespace lockstep {
@@ -49,9 +50,10 @@ class PostgresConnection::Pool {
  public:
   static Pool& FindOrCreatePool(const PostgresEndpoint& endpoint) {
     static std::mutex mutex;
-    static auto& pools = *new std::map<PostgresEndpoint, Pool>();  // Blocking threads may outlive static destructors.
+    // Blocking threads may outlive static destructors.
+    static auto& pools = *new std::map<decltype(endpoint.parameters), Pool>();
     const std::scoped_lock lock(mutex);
-    return pools[endpoint];
+    return pools[endpoint.parameters];
   }
 
   bool TryAcquireSlot(std::chrono::milliseconds timeout) {
@@ -101,7 +103,7 @@ PostgresConnection::PostgresConnection(const PostgresEndpoint& endpoint, std::st
   while (!pool.TryAcquireSlot(kStopPollInterval)) CheckStopRequest();
   pool_.reset(&pool);
   session_ = pool.TakeIdleSession();
-  if (!session_) OpenSession(endpoint);
+  if (!session_) OpenSession(endpoint.reload_secrets ? endpoint.reload_secrets() : endpoint);
 }
 
 PostgresConnection::~PostgresConnection() {
@@ -244,6 +246,7 @@ void PostgresConnection::ThrowError(std::string_view sql_state, std::string_view
   std::string text = fmt::format("{}: {}", subject_, message);
   std::ranges::replace_if(text, absl::ascii_isspace, ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
+  if (sql_state.starts_with("28")) throw AuthenticationError("{}", text);
   if (IsTransientState(sql_state)) throw TransientError("{}", text);
   throw JobError("{}", text);
 }

@@ -15,10 +15,9 @@ struct pg_result;
 namespace lockstep {
 
 struct PostgresEndpoint {
-  std::map<std::string, std::string> parameters;  // By libpq's keyword. They can include a password.
-  std::chrono::seconds response_timeout{300};     // 0 disables it.
-
-  auto operator<=>(const PostgresEndpoint& other) const = default;
+  std::map<std::string, std::string> parameters;     // By libpq's keyword. They can include a password.
+  std::chrono::seconds response_timeout{300};        // 0 disables it.
+  std::function<PostgresEndpoint()> reload_secrets;  // See CreateSecretReloader.
 };
 
 // The values of a result row as text. NULL is empty.

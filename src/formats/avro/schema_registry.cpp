@@ -6,17 +6,29 @@
 
 #include <thread>
 
+#include "plan/secret_reloader.h"
+
 namespace lockstep {
 namespace {
 
 constexpr int kAttemptCount = 3;
 constexpr std::chrono::milliseconds kRetryDelay(200);
+constexpr long kUnauthorizedStatus = 401;
 constexpr long kNotFoundStatus = 404;
 
 // Returns the member `name` of the JSON object in `body`, or null.
 nlohmann::json FindMember(const std::string& body, const char* name) {
   nlohmann::json json = nlohmann::json::parse(body, nullptr, false);
   return json.is_object() && json.contains(name) && json[name].is_primitive() ? json[name] : nlohmann::json();
+}
+
+HttpRequestOptions ReadRequestOptions(const std::string& option_prefix, OptionReader& options) {
+  return {.content_type = "application/vnd.schemaregistry.v1+json",
+          .user_info = options.FindString(option_prefix + "basic-auth.user-info"),
+          .bearer_token = options.FindString(option_prefix + "bearer-auth.token"),
+          .truststore_path = options.FindString(option_prefix + "ssl.truststore.location"),
+          .keystore_path = options.FindString(option_prefix + "ssl.keystore.location"),
+          .keystore_password = options.FindString(option_prefix + "ssl.keystore.password")};
 }
 
 }  // namespace
@@ -30,12 +42,8 @@ std::optional<std::string> FindRegistryOption(const std::string& option_prefix, 
 
 SchemaRegistry::SchemaRegistry(const std::string& option_prefix, OptionReader& options)
     : table_name_(options.table().name),
-      request_{.content_type = "application/vnd.schemaregistry.v1+json",
-               .user_info = options.FindString(option_prefix + "basic-auth.user-info"),
-               .bearer_token = options.FindString(option_prefix + "bearer-auth.token"),
-               .truststore_path = options.FindString(option_prefix + "ssl.truststore.location"),
-               .keystore_path = options.FindString(option_prefix + "ssl.keystore.location"),
-               .keystore_password = options.FindString(option_prefix + "ssl.keystore.password")} {
+      request_(ReadRequestOptions(option_prefix, options)),
+      reload_secrets_(CreateSecretReloader(options.table(), std::bind_front(ReadRequestOptions, option_prefix))) {
   const std::optional<std::string> url_list = FindRegistryOption(option_prefix, "url", options);
   urls_ = absl::StrSplit(url_list ? *url_list : options.GetRequiredString(option_prefix + "url"), ',');
   for (std::string& url : urls_) {
@@ -99,7 +107,7 @@ int32_t SchemaRegistry::RegisterSchema(const std::string& subject, const AvroSch
 }
 
 HttpResult SchemaRegistry::Send(const std::string& path, const std::string& body) const {
-  HttpRequestOptions request = request_;
+  HttpRequestOptions request = reload_secrets_ ? reload_secrets_() : request_;
   request.body = body;
   HttpResult response;
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
@@ -109,8 +117,11 @@ HttpResult SchemaRegistry::Send(const std::string& path, const std::string& body
       response = SendHttpRequest(request);
       if (response.status == 200 || response.status == kNotFoundStatus) return response;
       if (response.IsTransientFailure()) continue;
-      throw JobError("the schema registry of table '{}' refused {} with HTTP status {}: {}", table_name_, path,
-                     response.status, FindMember(response.body, "message").dump());
+      const std::string message =
+          fmt::format("the schema registry of table '{}' refused {} with HTTP status {}: {}", table_name_, path,
+                      response.status, FindMember(response.body, "message").dump());
+      if (response.status == kUnauthorizedStatus) throw AuthenticationError("{}", message);
+      throw JobError("{}", message);
     }
   }
   throw TransientError("the schema registry of table '{}' is unavailable: {}", table_name_, response.DescribeFailure());

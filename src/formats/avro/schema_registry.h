@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -37,6 +38,7 @@ class SchemaRegistry {
   std::string table_name_;
   std::vector<std::string> urls_;  // They may hold secrets.
   HttpRequestOptions request_;     // What all requests share.
+  std::function<HttpRequestOptions()> reload_secrets_;
   Mutex mutex_;
   std::map<std::string, AvroSchema> schemas_ ABSL_GUARDED_BY(mutex_);      // By request path.
   std::map<std::string, int32_t> registered_ids_ ABSL_GUARDED_BY(mutex_);  // By subject.

@@ -19,7 +19,7 @@ using Strategy = LikeClause::Strategy;
 bool HasFormatWith(const CreateTableStatement& statement, bool FormatTraits::* trait) {
   return std::ranges::any_of(statement.options, [&](const auto& option) {
     return option.first.ends_with("format") &&
-           GetFormatTraits(ExpandEnvironmentVariables(option.first, option.second).value).*trait;
+           GetFormatTraits(ExpandReferences(option.first, option.second).value).*trait;
   });
 }
 
@@ -210,7 +210,7 @@ BoundTable BindTable(CreateTableStatement statement, TableDefinition definition)
   const auto table = std::make_shared<TableDefinition>(std::move(definition));
   const TimeZone& time_zone = table->time_zone;
   for (const auto& [key, option] : statement.options) {
-    table->options[key] = ExpandEnvironmentVariables(key, option);
+    table->options[key] = ExpandReferences(key, option);
   }
   table->source_digest = ComputeSourceDigest(statement, *table);
   DeriveUpsertKeyFields(statement, *table);

@@ -10,13 +10,14 @@ import time
 import pytest
 from background_process import RunningJob
 from fault_proxies import FETCH, run_kafka_proxy
-from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, KafkaCluster, create_certificate
+from kafka_cluster import SASL_PASSWORD, KafkaCluster, create_certificate
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import (
     BOUNDED,
     FILE_SINK,
     consume_ids,
     create_topic,
+    get_secure_options,
     get_table_options,
     make_messages,
     read_file_ids,
@@ -282,22 +283,6 @@ def test_example(kafka, driver, tmp_path):
     run_lockstep(tmp_path, "generate", "--kafka", servers, "--rate", 1000, "--partitions", 8, "--seconds", 20)
     with RunningJob(tmp_path) as job:
         job.wait_until(lambda: driver.consume("channel-spend"), "the first window")
-
-
-def get_secure_options(kafka, topic, protocol, mechanism=None, password=SASL_PASSWORD):
-    options = get_table_options(kafka, topic, protocol) | {"properties.security.protocol": protocol}
-    if protocol.endswith("SSL"):
-        options["properties.ssl.truststore.type"] = "PEM"
-        options["properties.ssl.truststore.location"] = kafka.directory / "broker.crt"
-    if protocol == "SSL":
-        options["properties.ssl.keystore.type"] = "PEM"
-        options["properties.ssl.keystore.location"] = kafka.directory / "client.pem"
-    if mechanism:
-        options["properties.sasl.mechanism"] = mechanism
-        options["properties.sasl.jaas.config"] = (
-            f'x.LoginModule required username="{SASL_USERNAME}" password="{password}";'
-        )
-    return options
 
 
 @pytest.mark.parametrize(

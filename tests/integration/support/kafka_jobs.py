@@ -4,7 +4,7 @@ import json
 import subprocess
 import uuid
 
-from kafka_cluster import build_java_command
+from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, build_java_command
 from kafka_driver import Message
 from lockstep_command import read_committed_rows, run_lockstep
 
@@ -26,6 +26,22 @@ def get_table_options(cluster, topic, listener="PLAINTEXT"):
         "scan.startup.mode": "earliest-offset",
         "format": "json",
     }
+
+
+def get_secure_options(kafka, topic, protocol, mechanism=None, password=SASL_PASSWORD):
+    options = get_table_options(kafka, topic, protocol) | {"properties.security.protocol": protocol}
+    if protocol.endswith("SSL"):
+        options["properties.ssl.truststore.type"] = "PEM"
+        options["properties.ssl.truststore.location"] = kafka.directory / "broker.crt"
+    if protocol == "SSL":
+        options["properties.ssl.keystore.type"] = "PEM"
+        options["properties.ssl.keystore.location"] = kafka.directory / "client.pem"
+    if mechanism:
+        options["properties.sasl.mechanism"] = mechanism
+        options["properties.sasl.jaas.config"] = (
+            f'x.LoginModule required username="{SASL_USERNAME}" password="{password}";'
+        )
+    return options
 
 
 def format_options(options):

@@ -6,6 +6,7 @@
 #include <future>
 #include <set>
 
+#include "common/authentication_error.h"
 #include "connectors/kafka/client/metadata_resolver.h"
 #include "connectors/kafka/client/msk_iam.h"
 #include "connectors/kafka/client/sasl.h"
@@ -64,17 +65,24 @@ MetadataResolver& ConnectionContext::GetMetadataResolver() {
   return *metadata_resolver_;
 }
 
-SSL_CTX& ConnectionContext::GetTlsContext() {
+std::shared_ptr<SSL_CTX> ConnectionContext::GetTlsContext() {
   const std::scoped_lock lock(mutex_);
-  if (!tls_context_) tls_context_ = CreateTlsContext(options_.tls);
-  return *tls_context_;
+  if (!tls_context_)
+    tls_context_ = CreateTlsContext(options_.reload_secrets ? options_.reload_secrets().tls : options_.tls);
+  return tls_context_;
+}
+
+void ConnectionContext::DiscardCredentials() {
+  token_cache_.DiscardToken();
+  const std::scoped_lock lock(mutex_);
+  tls_context_ = nullptr;
 }
 
 SaslOptions ConnectionContext::GetSaslCredentials(const BrokerAddress& address) {
-  SaslOptions sasl = options_.sasl;
+  SaslOptions sasl = options_.reload_secrets ? options_.reload_secrets().sasl : options_.sasl;
   if (sasl.mechanism == "AWS_MSK_IAM") sasl.password = CreateMskIamMessage(address.host);
   if (sasl.mechanism == "OAUTHBEARER") {
-    sasl.password = sasl.uses_iam ? CreateMskIamToken(address.host) : token_cache_.GetToken(options_.sasl);
+    sasl.password = sasl.uses_iam ? CreateMskIamToken(address.host) : token_cache_.GetToken(sasl);
   }
   return sasl;
 }
@@ -210,9 +218,13 @@ void BrokerConnection::Connect() {
   try {
     session_ = std::make_unique<BrokerSession>(address_, std::min(options.request_timeout, kShortTimeout),
                                                cancellation_descriptor_);
-    if (options.uses_tls) session_->socket.StartTls(context_.GetTlsContext(), options.tls.verifies_host_name);
+    if (options.uses_tls) session_->socket.StartTls(*context_.GetTlsContext(), options.tls.verifies_host_name);
     ReadApiVersions();
     if (!options.sasl.mechanism.empty()) Authenticate();
+  } catch (const AuthenticationError&) {
+    session_.reset();
+    context_.DiscardCredentials();
+    throw;
   } catch (...) {
     session_.reset();
     throw;

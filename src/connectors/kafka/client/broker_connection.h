@@ -30,9 +30,11 @@ class ConnectionContext final : public ServerMonitor {
 
   MetadataResolver& GetMetadataResolver();
   // Loads the certificates on first use.
-  SSL_CTX& GetTlsContext();
+  std::shared_ptr<SSL_CTX> GetTlsContext();
   // Returns the SASL options, with a current token as the password if the mechanism has one. May block.
   SaslOptions GetSaslCredentials(const BrokerAddress& address);
+  // Makes the next connection load the certificates and get a token again.
+  void DiscardCredentials();
 
   void RecordCallStart(const BrokerAddress& address);
   void RecordCallEnd(const BrokerAddress& address, bool has_response);

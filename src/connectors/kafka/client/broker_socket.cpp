@@ -9,6 +9,7 @@
 
 #include <system_error>
 
+#include "common/authentication_error.h"
 #include "connectors/kafka/client/tls_context.h"
 
 namespace lockstep {
@@ -146,12 +147,14 @@ void BrokerSocket::HandleTlsResult(int result) const {
   const int reason = ERR_GET_REASON(ERR_peek_last_error());
   const std::string cause = TakeTlsError();
   if (const auto verification = SSL_get_verify_result(tls_.get()); verification != X509_V_OK) {
-    throw JobError("the TLS certificate of Kafka broker {} is rejected: {}", address_.ToString(),
-                   X509_verify_cert_error_string(verification));
+    throw AuthenticationError("the TLS certificate of Kafka broker {} is rejected: {}", address_.ToString(),
+                              X509_verify_cert_error_string(verification));
   }
   if (reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE || reason == SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN ||
+      reason == SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED || reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA ||
       reason == SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED) {
-    throw JobError("Kafka broker {} requires a client certificate that it trusts: {}", address_.ToString(), cause);
+    throw AuthenticationError("Kafka broker {} requires a client certificate that it trusts: {}", address_.ToString(),
+                              cause);
   }
   ThrowFailure(cause);
 }

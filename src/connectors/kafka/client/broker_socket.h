@@ -14,7 +14,7 @@
 namespace lockstep {
 
 // A TCP connection, optionally with TLS. Calls block. They throw TransientError if the connection fails, makes no
-// progress within the timeout, or is cancelled, and JobError for a rejected certificate. Not thread-safe.
+// progress within the timeout, or is cancelled, and AuthenticationError for a rejected certificate. Not thread-safe.
 class BrokerSocket final : public ByteStream {
  public:
   // Connects. Every wait ends once `cancellation_descriptor` is readable.

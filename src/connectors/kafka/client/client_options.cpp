@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
 
+#include "plan/secret_reloader.h"
+
 namespace lockstep {
 namespace {
 
@@ -170,6 +172,8 @@ KafkaClientOptions ReadKafkaClientOptions(OptionReader& options, const std::file
     options.FindString("properties." + std::string(name));
   }
   CheckSerializers(options);
+  client.reload_secrets = CreateSecretReloader(
+      options.table(), [=](OptionReader& current) { return ReadKafkaClientOptions(current, working_directory); });
   return client;
 }
 

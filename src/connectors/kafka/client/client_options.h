@@ -2,8 +2,10 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "connectors/kafka/protocol/compression.h"
@@ -51,8 +53,15 @@ struct KafkaClientOptions {
   bool uses_tls = false;
   TlsOptions tls;
   SaslOptions sasl;
+  std::function<KafkaClientOptions()> reload_secrets;  // See CreateSecretReloader.
 
-  bool operator==(const KafkaClientOptions& other) const = default;
+  bool operator==(const KafkaClientOptions& other) const {
+    const auto get_fields = [](const KafkaClientOptions& options) {
+      const auto& [servers, id, timeout, has_tls, tls_options, sasl_options, reloader] = options;
+      return std::tie(servers, id, timeout, has_tls, tls_options, sasl_options);
+    };
+    return get_fields(*this) == get_fields(other);
+  }
 };
 
 // Reads the 'properties.' options that sources and sinks share, by the Java client's names, and accepts those that

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/authentication_error.h"
 #include "connectors/kafka/client/metadata_resolver.h"
 
 namespace lockstep {
@@ -72,6 +73,8 @@ void RetryKafkaOperation(const std::function<void(bool is_retry)>& operation, st
   for (auto delay = 5ms;; delay = std::min(2 * delay, 500ms), is_retry = true) {
     try {
       return operation(is_retry);
+    } catch (const AuthenticationError&) {
+      throw;  // The job's coordinator decides whether to retry.
     } catch (const TransientError&) {
       if (std::chrono::steady_clock::now() + delay >= deadline) throw;
     }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/authentication_error.h"
 #include "connectors/kafka/client/metadata_merge.h"
 
 namespace lockstep {
@@ -50,6 +51,7 @@ struct MetadataResolver::Lookup {
   MetadataResponses credible_responses;
   std::string transient_error = "the Kafka cluster has no active broker";
   std::optional<std::string> permanent_error;
+  std::optional<std::string> authentication_error;
 };
 
 MetadataResolver::MetadataResolver(ConnectionContext& context)
@@ -117,6 +119,9 @@ void MetadataResolver::RunCall(Lookup& lookup, const BrokerAddress& address) {
     unresponsive_brokers_.erase(address);
     lookup.responses[address] = std::move(metadata);
     lookup.credible_responses = SelectCredibleResponses(lookup.responses, cluster_id_);
+  } catch (const AuthenticationError& error) {
+    lock.lock();
+    lookup.authentication_error = lookup.transient_error = error.what();
   } catch (const TransientError& error) {
     lock.lock();
     lookup.transient_error = error.what();
@@ -131,6 +136,7 @@ void MetadataResolver::RunCall(Lookup& lookup, const BrokerAddress& address) {
 ClusterMetadata MetadataResolver::FinishLookup(const Lookup& lookup) {
   if (lookup.credible_responses.empty()) {
     if (lookup.permanent_error) throw JobError("{}", *lookup.permanent_error);
+    if (lookup.authentication_error) throw AuthenticationError("{}", *lookup.authentication_error);
     throw TransientError("{}", lookup.transient_error);
   }
   ClusterMetadata metadata = MergeMetadata(lookup.credible_responses);

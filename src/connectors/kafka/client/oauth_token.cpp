@@ -5,9 +5,15 @@
 
 #include <algorithm>
 
+#include "common/authentication_error.h"
 #include "formats/http_request.h"
 
 namespace lockstep {
+
+void OAuthTokenCache::DiscardToken() {
+  const std::scoped_lock lock(mutex_);
+  refresh_time_ = {};
+}
 
 std::string OAuthTokenCache::GetToken(const SaslOptions& options) {
   const std::scoped_lock lock(mutex_);
@@ -15,7 +21,8 @@ std::string OAuthTokenCache::GetToken(const SaslOptions& options) {
   if (now < refresh_time_) return token_;
   if (options.token_url.starts_with("file:")) {
     HttpResult file = SendHttpRequest({.url = options.token_url});
-    if (!file.error.empty()) throw JobError("cannot read the OAuth token in {}: {}", options.token_url, file.error);
+    if (!file.error.empty())
+      throw AuthenticationError("cannot read the OAuth token in {}: {}", options.token_url, file.error);
     absl::StripAsciiWhitespace(&file.body);
     return file.body;
   }
@@ -30,7 +37,7 @@ std::string OAuthTokenCache::GetToken(const SaslOptions& options) {
   }
   nlohmann::json answer = nlohmann::json::parse(response.body, nullptr, false);
   if (response.status != 200 || !answer.is_object() || !answer["access_token"].is_string()) {
-    throw JobError("the OAuth token endpoint gave no access token ({})", response.DescribeFailure());
+    throw AuthenticationError("the OAuth token endpoint gave no access token ({})", response.DescribeFailure());
   }
   token_ = answer["access_token"];
   const int64_t lifetime_seconds = answer["expires_in"].is_number_integer() ? answer["expires_in"].get<int64_t>() : 0;

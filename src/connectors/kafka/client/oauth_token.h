@@ -12,8 +12,9 @@ namespace lockstep {
 class OAuthTokenCache {
  public:
   // Blocks unless the last token has half its lifetime left. Throws TransientError if the endpoint is unavailable, and
-  // JobError if it refuses the client.
+  // AuthenticationError if it refuses the client.
   std::string GetToken(const SaslOptions& options);
+  void DiscardToken();
 
  private:
   std::mutex mutex_;  // Guards the other members.

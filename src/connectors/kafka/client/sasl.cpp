@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
+#include "common/authentication_error.h"
 #include "connectors/kafka/client/digest.h"
 
 namespace lockstep {
@@ -49,7 +50,8 @@ void AuthenticateWithToken(const SaslOptions& options, const SaslExchange& excha
   std::string message = fmt::format("n,,\1auth=Bearer {}\1", options.password);
   for (const auto& [name, value] : options.extensions) message += fmt::format("{}={}\1", name, value);
   if (const std::string reply = exchange(message + '\1'); !reply.empty()) {
-    throw JobError("OAUTHBEARER authentication failed: the broker answered {}", absl::CHexEscape(reply.substr(0, 200)));
+    throw AuthenticationError("OAUTHBEARER authentication failed: the broker answered {}",
+                              absl::CHexEscape(reply.substr(0, 200)));
   }
 }
 

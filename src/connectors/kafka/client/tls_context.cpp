@@ -8,6 +8,8 @@
 #include <csignal>
 #include <vector>
 
+#include "common/authentication_error.h"
+
 namespace lockstep {
 namespace {
 
@@ -26,7 +28,7 @@ std::shared_ptr<BIO> OpenStore(const KeyStoreOptions& options) {
   BIO* input = options.pem_text.empty()
                    ? BIO_new_file(options.location.c_str(), "rb")
                    : BIO_new_mem_buf(options.pem_text.data(), static_cast<int>(options.pem_text.size()));
-  if (input == nullptr) throw JobError("cannot open {}: {}", DescribeStore(options), TakeTlsError());
+  if (input == nullptr) throw AuthenticationError("cannot open {}: {}", DescribeStore(options), TakeTlsError());
   return {input, BIO_free};
 }
 
@@ -45,7 +47,7 @@ KeyStore ReadPemStore(const KeyStoreOptions& options) {
 KeyStore ReadPkcs12Store(const KeyStoreOptions& options) {
   const std::shared_ptr<PKCS12> archive(d2i_PKCS12_bio(OpenStore(options).get(), nullptr), PKCS12_free);
   if (!archive) {
-    throw JobError(
+    throw AuthenticationError(
         "{} is not a PKCS #12 file; set the store's type to 'PEM' for PEM text, or convert a JKS file with "
         "`keytool -importkeystore -deststoretype pkcs12`",
         options.location);
@@ -57,7 +59,7 @@ KeyStore ReadPkcs12Store(const KeyStoreOptions& options) {
   X509* certificate = nullptr;
   STACK_OF(X509)* others = nullptr;
   if (PKCS12_parse(archive.get(), options.password.c_str(), &key, &certificate, &others) != 1) {
-    throw JobError("cannot read {}; is the store's password right? ({})", options.location, TakeTlsError());
+    throw AuthenticationError("cannot read {}; is the store's password right? ({})", options.location, TakeTlsError());
   }
   KeyStore store{.key = {key, EVP_PKEY_free}};
   if (certificate != nullptr) store.certificates.emplace_back(certificate, X509_free);
@@ -68,15 +70,16 @@ KeyStore ReadPkcs12Store(const KeyStoreOptions& options) {
 
 KeyStore ReadStore(const KeyStoreOptions& options) {
   KeyStore store = options.is_pem || !options.pem_text.empty() ? ReadPemStore(options) : ReadPkcs12Store(options);
-  if (store.certificates.empty()) throw JobError("{} holds no certificate", DescribeStore(options));
+  if (store.certificates.empty()) throw AuthenticationError("{} holds no certificate", DescribeStore(options));
   return store;
 }
 
 void UseKeyStore(const KeyStoreOptions& options, SSL_CTX* context) {
   const KeyStore store = ReadStore(options);
-  if (!store.key) throw JobError("{} holds no private key, or its password is wrong", DescribeStore(options));
+  if (!store.key)
+    throw AuthenticationError("{} holds no private key, or its password is wrong", DescribeStore(options));
   if (SSL_CTX_use_cert_and_key(context, store.certificates.front().get(), store.key.get(), nullptr, 1) != 1) {
-    throw JobError("cannot use the key in {}: {}", DescribeStore(options), TakeTlsError());
+    throw AuthenticationError("cannot use the key in {}: {}", DescribeStore(options), TakeTlsError());
   }
   for (size_t index = 1; index < store.certificates.size(); ++index) {
     SSL_CTX_add1_chain_cert(context, store.certificates[index].get());

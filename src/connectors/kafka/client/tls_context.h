@@ -10,7 +10,7 @@
 namespace lockstep {
 
 // Returns a context for TLS 1.2 or later that verifies the server's certificate chain. Reads the stores' files, and
-// throws JobError if one is unusable.
+// throws AuthenticationError if one is unusable.
 std::shared_ptr<SSL_CTX> CreateTlsContext(const TlsOptions& options);
 
 // Returns OpenSSL's last error on this thread as text, and clears its queue.

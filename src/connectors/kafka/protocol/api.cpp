@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/authentication_error.h"
 #include "common/error.h"
 
 namespace lockstep {
@@ -81,6 +82,8 @@ void ThrowKafkaError(KafkaError error, std::string_view operation, std::string_v
   std::string message = fmt::format("{} failed with Kafka error {}", operation, code);
   if (is_known) message += fmt::format(" ({})", description->name);
   if (!broker_message.empty()) message += fmt::format(": {}", broker_message);
+  if (is_known && description->name == std::string_view("SASL_AUTHENTICATION_FAILED"))
+    throw AuthenticationError("{}", message);
   if (is_known && description->is_permanent) throw JobError("{}", message);
   throw TransientError("{}", message);
 }
