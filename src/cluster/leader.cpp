@@ -33,7 +33,6 @@ constexpr int kMaxLoadingJobCount = 4;  // Each holds a plan in memory.
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
 
-
 // Returns an empty string if nothing in the record forbids it.
 std::string FindDeletionObstacle(const proto::JobRecord& record, bool discards_output) {
   if (record.has_successor()) return "its record keeps it retired, and its successor reads its audit trail";

@@ -109,8 +109,8 @@ bool IsFiredInRankOrder(const LogicalPlan& plan, int sink_index) {
   // The tables of each branch, and the delay of its joins. Two versions of a query usually have the same.
   std::set<std::pair<std::set<int>, int64_t>> inputs;
   for (const LogicalNode* branch : branches) {
-    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch) || HasOperation<RegularJoinNode>(*branch) ||
-        DeduplicatesByArrival(*branch))
+    if (!IsStateful(*branch) || IsUpdatingNode(*branch) || HasOperation<IntervalJoinNode>(*branch) ||
+        HasOperation<RegularJoinNode>(*branch) || DeduplicatesByArrival(*branch))
       return false;
     const std::vector<const LogicalNode*> scans = CollectScans(*branch);
     std::set<int> table_indexes;

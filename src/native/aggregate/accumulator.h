@@ -8,6 +8,7 @@
 
 #include "native/aggregate/input_prefetch.h"
 #include "native/aggregate/row_chunk.h"
+#include "plan/order_sensitivity.h"
 #include "types/column.h"
 
 namespace lockstep {
@@ -30,9 +31,6 @@ inline constexpr Int128 kDecimalOverflow = static_cast<Int128>(UInt128{1} << 127
 
 // Of kDistinctValues partials. The precision tells them from the BYTES values of other accumulators.
 inline DataType GetValueSetType() { return {.kind = TypeKind::kBytes, .precision = 1}; }
-
-// The sum of fewer than 2^62 values with this many digits cannot overflow.
-inline constexpr int kMaxExactSumPrecision = 19;
 
 struct AccumulatorSpec {
   AccumulatorKind kind = AccumulatorKind::kCount;

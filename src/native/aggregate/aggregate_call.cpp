@@ -5,10 +5,6 @@
 namespace lockstep {
 namespace {
 
-bool CanOverflow(const DataType& type) {
-  return type.kind == TypeKind::kDecimal && type.precision > kMaxExactSumPrecision;
-}
-
 int64_t NarrowInteger(int64_t value, TypeKind kind) {
   switch (kind) {
     case TypeKind::kTinyInt:
@@ -95,7 +91,7 @@ std::vector<AccumulatorSpec> ListAccumulators(const AggregateCall& call, const D
   };
   if (NeedsDistinctValues(call)) return {make_spec(AccumulatorKind::kDistinctValues, argument_type)};
   const AccumulatorKind zero_based_sum =
-      CanOverflow(argument_type) ? AccumulatorKind::kDecimalSum : AccumulatorKind::kSum;
+      CanSumOverflow(argument_type) ? AccumulatorKind::kDecimalSum : AccumulatorKind::kSum;
   switch (call.function) {
     case AggregateFunction::kCount:
       return {make_spec(AccumulatorKind::kCount, {})};
@@ -130,38 +126,6 @@ ColumnPtr ComputeCallResults(const AggregateCall& call, std::span<const ColumnPt
     default:
       return partials[0];
   }
-}
-
-std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataType& argument_type) {
-  switch (call.function) {
-    case AggregateFunction::kCount:
-      return "";
-    case AggregateFunction::kSum:
-    case AggregateFunction::kSumZero:
-    case AggregateFunction::kAvg:
-      if (argument_type.IsFloatingPoint())
-        return fmt::format("a sum of {} rounds in row order", argument_type.ToString());
-      return CanOverflow(argument_type) ? fmt::format("a sum of {} can overflow", argument_type.ToString()) : "";
-    case AggregateFunction::kMin:
-    case AggregateFunction::kMax:
-      if (!argument_type.IsFloatingPoint()) return "";
-      return fmt::format("MIN and MAX of {} keep the first signed zero and a leading NaN", argument_type.ToString());
-    case AggregateFunction::kFirstValue:
-    case AggregateFunction::kLastValue:
-      return "FIRST_VALUE and LAST_VALUE select by row order";
-    case AggregateFunction::kListAgg:
-      break;
-  }
-  return "LISTAGG concatenates in row order";
-}
-
-std::string DescribeCallsOrderSensitivity(std::span<const AggregateCall> calls, const Schema& input) {
-  for (const AggregateCall& call : calls) {
-    if (call.argument_column < 0) continue;
-    std::string reason = DescribeCallOrderSensitivity(call, input[call.argument_column].type);
-    if (!reason.empty()) return reason;
-  }
-  return "";
 }
 
 }  // namespace lockstep

@@ -20,10 +20,4 @@ ColumnPtr ComputeCallResults(const AggregateCall& call, std::span<const ColumnPt
 // Whether the call's only accumulator is a set, from which a DistinctReducer computes its result.
 bool NeedsDistinctValues(const AggregateCall& call);
 
-// Returns why the call's result depends on the order of its rows, or an empty string.
-std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataType& argument_type);
-
-// Returns the first such reason among `calls` over `input`.
-std::string DescribeCallsOrderSensitivity(std::span<const AggregateCall> calls, const Schema& input);
-
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 
 #include "plan/connector_traits.h"
 #include "plan/node_kinds.h"
+#include "plan/order_sensitivity.h"
 #include "plan/state_ttl.h"
 
 namespace lockstep {
@@ -62,6 +63,19 @@ void RefuseUncertainColumns(const LogicalNode& node, const RegularJoinNode& join
   }
 }
 
+void RefuseOrderSensitiveConsumer(const LogicalNode& node) {
+  std::string reason = HasOperation<TopNNode>(node) || HasOperation<DeduplicateNode>(node)
+                           ? "ROW_NUMBER ranks rows that tie in row order"
+                           : "";
+  if (const auto* aggregate = std::get_if<GroupAggregateNode>(&node.operation))
+    reason = DescribeCallsOrderSensitivity(aggregate->aggregates, node.inputs.front()->schema);
+  if (reason.empty() || !ContainsRegularJoin(node)) return;
+  throw PlanError(node.location,
+                  "{}, and Flink's state backend decides the order of a regular join's rows; use an interval or "
+                  "temporal join, or sum a DECIMAL of at most {} digits",
+                  reason, kMaxExactSumPrecision);
+}
+
 }  // namespace
 
 void RefuseUnenforcedKeys(const Relation& join_input, SqlLocation location) {
@@ -87,6 +101,7 @@ void RefuseUnenforcedKeys(const Relation& join_input, SqlLocation location) {
 
 void ValidateRegularJoins(const LogicalNode& root) {
   for (const LogicalNodePtr& input : root.inputs) ValidateRegularJoins(*input);
+  RefuseOrderSensitiveConsumer(root);
   const auto* join = std::get_if<RegularJoinNode>(&root.operation);
   if (join == nullptr) return;
   for (size_t side = 0; side < root.inputs.size(); ++side) {

@@ -14,7 +14,8 @@ from memory_limit_jobs import run_capped_job
 
 KEY_COUNT = 150
 CAMPAIGNS = """
-CREATE TABLE campaigns (id INT, name STRING{key}) WITH ('connector' = 'filesystem', 'path' = 'campaigns.csv', 'format' = 'csv');
+CREATE TABLE campaigns (id INT, name STRING{key})
+WITH ('connector' = 'filesystem', 'path' = 'campaigns.csv', 'format' = 'csv');
 """
 LIVE_JOB = """
 CREATE TABLE bids (id INT, number INT{watermark}) WITH ({bids});
@@ -83,3 +84,17 @@ def test_unenforced_primary_key_is_refused(tmp_path):
         "INSERT INTO results SELECT a.name FROM campaigns a JOIN campaigns b ON a.id = b.id;"
     )
     assert "without that key" in run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
+
+
+def test_only_an_order_insensitive_total_can_follow(tmp_path):
+    (tmp_path / "campaigns.csv").write_text("1,a\n1,b\n3,c\n")
+
+    def run_total(argument, expected_status):
+        (tmp_path / "job.sql").write_text(
+            CAMPAIGNS.format(key="") + "CREATE TABLE results (total DOUBLE) WITH ('connector' = 'print');"
+            f"INSERT INTO results SELECT SUM({argument}) FROM campaigns a JOIN campaigns b ON a.id = b.id;"
+        )
+        return run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2, expected_status=expected_status)
+
+    assert "order of a regular join's rows" in run_total("a.id * 1e0", REFUSED_STATUS).stderr
+    assert json.loads(run_total("a.id", 0).stdout.splitlines()[-1]) == {"total": 7}
