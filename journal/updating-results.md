@@ -53,6 +53,7 @@ with a peak RSS of 86 to 98 MiB, against up to 841 MiB without a limit.
 
 - I forwarded `Flush` through two of the three wrappers of an operator. Above a chained join nothing was then emitted. The recorded cases passed; the native and simulation fuzzers found it within 70 jobs.
 - The columns of first occurrences were appended after the chain's clock column, so with a TTL a DISTINCT call read the clock as its filter. The recorded cases found that.
+- One of about 1,450 generated jobs that could draw a TTL differed from Flink. The oracle sampled its TTL clock only after a partition's last row and its end together, and so missed the first finite watermark.
 
 ## Not built
 

@@ -44,6 +44,7 @@ final class WatermarkOrder {
             events.add(new CanonicalSchedule.Event(sortKey, Thread.currentThread(), () -> {
                 action.run();
                 if (isLast) {
+                    schedule.finishEvent(); // This row's watermark can be the first value of a TTL clock.
                     endSplit.run();
                 }
             }));
