@@ -111,9 +111,10 @@ def count_lines(path: Path) -> int:
 
 
 def run_duckdb(directory: Path, thread_count: int) -> Measurement:
-    """Runs the queries of directory/job.sql that run_duckdb.py can rewrite. This interpreter must have DuckDB."""
+    """Returns the cheaper of run_duckdb.py's two modes on directory/job.sql. This interpreter must have DuckDB."""
     command = [sys.executable, str(PROJECT_DIRECTORY / "bench/run_duckdb.py"), str(thread_count)]
-    measurement, _ = measure_process(command, directory)
+    measurements = [measure_process([*command, mode], directory)[0] for mode in ("load", "scan")]
+    measurement = min(measurements, key=lambda run: run.cpu_seconds)
     row_counts = {path.name: count_lines(path) for path in (directory / "duckdb-output").iterdir()}
     shutil.rmtree(directory / "duckdb-output")
     return replace(measurement, sink_row_counts=row_counts)

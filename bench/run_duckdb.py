@@ -1,7 +1,8 @@
 """Runs job.sql of the current directory as a batch on DuckDB, and writes the rows to duckdb-output/SINK.
 
-The input is decoded once into a table. Window functions are rewritten into standard SQL, without watermarks. A query
-is skipped if that rewrite would copy each row more than MAX_WINDOW_OVERLAP times. Usage: run_duckdb.py THREAD_COUNT
+With `load`, the input is decoded once into a table. With `scan`, each query reads the files directly.
+Window functions are rewritten into standard SQL, without watermarks. A query is skipped if that rewrite would
+copy each row more than MAX_WINDOW_OVERLAP times. Usage: run_duckdb.py THREAD_COUNT load|scan
 """
 
 import re
@@ -40,14 +41,19 @@ def rewrite_window_function(match: re.Match[str]) -> str:
                   window_end - INTERVAL 1 MILLISECOND AS window_time FROM {table})"""
 
 
-def load_table(connection: duckdb.DuckDBPyConnection, statement: str) -> None:
-    """Executes the CREATE TABLE statement of a JSON or CSV source, and copies its files into the table."""
+def declare_source(connection: duckdb.DuckDBPyConnection, statement: str, *, loads_input: bool) -> None:
+    """Turns the CREATE TABLE statement of a JSON or CSV source into a filled table, or into a view of its files."""
     columns = statement[: statement.index("WATERMARK")].replace("TIMESTAMP(3)", "TIMESTAMP")
     columns = columns.replace("ROW<", "STRUCT(").replace("MAP<", "MAP(").replace(">", ")")
     connection.execute(re.sub(r"ARRAY<(.*)\),", r"\1[],", columns) + ")")
     options = dict(re.findall(r"'(\w+)' = '([^']*)'", statement))
-    copy_options = {"json": "FORMAT json", "csv": "FORMAT csv, HEADER false"}[options["format"]]
-    connection.execute(f"COPY {statement.split()[2]} FROM '{options['path']}/*' ({copy_options})")
+    name = statement.split()[2]
+    column_types = {row[0]: row[1] for row in connection.execute(f"DESCRIBE {name}").fetchall()}
+    format_options = {"json": "format = 'newline_delimited'", "csv": "header = false, auto_detect = false"}
+    arguments = f"'{options['path']}/*', columns = {column_types}, {format_options[options['format']]}"
+    connection.execute(f"DROP TABLE {name}")
+    kind = "TABLE" if loads_input else "VIEW"
+    connection.execute(f"CREATE {kind} {name} AS FROM read_{options['format']}({arguments})")
 
 
 def main() -> None:
@@ -58,7 +64,7 @@ def main() -> None:
     for statement in map(str.strip, WINDOW_FUNCTION.sub(rewrite_window_function, script).split(";")):
         try:
             if "WATERMARK" in statement:
-                load_table(connection, statement)
+                declare_source(connection, statement, loads_input=sys.argv[2] == "load")
             elif statement.startswith("CREATE VIEW"):
                 connection.execute(statement)
             elif statement.startswith("INSERT"):
