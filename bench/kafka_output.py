@@ -108,6 +108,11 @@ def build_archive_job(path: str) -> str:
     return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options).replace("WATERMARK FOR", "append_time BIGINT, WATERMARK FOR")
 
 
+def build_shard_job() -> str:
+    """Returns the job for one directory of `generate --shards`."""
+    return f"SET 'pipeline.auto-watermark-interval' = '1 ms';\n{build_archive_job('input/bid')}"
+
+
 def shift_override(line: str, shift_ms: int) -> str:
     override = json.loads(line)
     if step := override.get("step"):
@@ -222,7 +227,6 @@ def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrid
     """Runs the reference engine in append order on the bids of the sampled users and bidders, one process a shard."""
     options = [f"--sample={stream.sample_divisor}", f"--shards={SHARD_COUNT}", write_overrides(directory, overrides)]
     generate_files(binary, directory, stream, options)
-    sql = f"SET 'pipeline.auto-watermark-interval' = '1 ms';\n{build_archive_job('input/bid')}"
     shard_overrides = convert_step_end_overrides(overrides)
     shard_sizes = {
         shard: sum(path.stat().st_size for path in (shard / "input/bid").iterdir()) for shard in directory.glob("*s-*")
@@ -232,7 +236,7 @@ def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrid
         key_column = "user_id" if shard.name.startswith("users") else "bidder_id"
         core_share = shard_sizes[shard] / sum(shard_sizes.values())
         command = build_replay_command(binary, "reference", shard, shard_overrides, core_share)
-        (shard / "job.sql").write_text(sql)
+        (shard / "job.sql").write_text(build_shard_job())
         measure_process([*command, "job.sql", *build_sink_options(key_column)], shard)
 
     with (

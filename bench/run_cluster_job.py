@@ -3,7 +3,7 @@
 
 It takes the cluster's token and the store's credentials from the environment. Run it with PYTHONPATH=tools/servers.
 DIRECTORY/status.jsonl gets the job's progress twice a second. If one machine cannot send the whole stream, give
---start-at, and run the command that this prints on several, each with its --only-partitions.
+--start-at, and run `cluster/cluster_benchmark.py produce` on each broker.
 """
 
 import argparse
@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--start-at", type=int, help="the Unix time at which producers that you start send the first bid"
     )
+    parser.add_argument("--check-only", action="store_true", help="check the record of a run with --no-check")
     add_stream_arguments(parser)
     return parser.parse_args()
 
@@ -53,8 +54,7 @@ def record_status(arguments: argparse.Namespace, end_time: float) -> dict[str, i
     return watermarks
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def run_job(arguments: argparse.Namespace) -> None:
     directory, binary, store = arguments.directory.resolve(), arguments.binary.resolve(), f"--store={arguments.store}"
     directory.mkdir(parents=True)
     stream = build_stream(arguments)
@@ -69,13 +69,21 @@ def main() -> None:
         with contextlib.nullcontext() if arguments.start_at else start_process(produce, directory):
             watermarks = record_status(arguments, start_time + stream.seconds + DRAIN_SECONDS)
         subprocess.run([binary, "stop", JOB_NAME, store], check=False)
-    (directory / "watermarks.json").write_text(json.dumps(watermarks))
-    output = Output(directory / "actual")
-    print_commit_delays(output, ClosingTimes(stream, output, clock_offset_ms, arguments.idle_timeout_ms))
+    (directory / "end.json").write_text(json.dumps({"watermarks": watermarks, "clock_offset_ms": clock_offset_ms}))
     overrides = subprocess.check_output([binary, "audit", directory / "kafka.sql", "--overrides", store], text=True)
     (directory / "overrides.jsonl").write_text(overrides)
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if not arguments.check_only:
+        run_job(arguments)
+    directory, stream = arguments.directory.resolve(), build_stream(arguments)
+    output, end = Output(directory / "actual"), json.loads((directory / "end.json").read_text())
+    print_commit_delays(output, ClosingTimes(stream, output, end["clock_offset_ms"], arguments.idle_timeout_ms))
     if not arguments.no_check:
-        check_output(binary, directory, stream, output, watermarks, overrides.splitlines(), clock_offset_ms)
+        overrides = (directory / "overrides.jsonl").read_text().splitlines()
+        check_output(arguments.binary.resolve(), directory, stream, output, overrides=overrides, **end)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 """Measures the Vireo job on many machines. Each machine runs one command; docs/scaling.md shows them in order.
 
 Every machine needs AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and LOCKSTEP_TOKEN, and the addresses of all stores in
-AWS_ENDPOINT_URL_S3.
+AWS_ENDPOINT_URL_S3. Run it with PYTHONPATH=bench:tools/servers.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from broker_machine import produce_own_partitions, run_broker
 from node_machine import run_nodes
 from run_summary import ClusterRun
 from scaling_chart import draw_chart
@@ -65,11 +66,23 @@ def parse_arguments() -> argparse.Namespace:
     store.add_argument("--minio", type=Path, required=True)
     store.add_argument("--address", required=True, help="HOST:PORT, on a trusted network")
     store.add_argument("--directory", type=Path, required=True)
+    broker = add_command("broker", run_broker, "run a Kafka broker until SIGTERM")
+    broker.add_argument("--host", required=True, help="this machine's address, on a trusted network")
+    broker.add_argument("--port", type=int, default=9092)
+    broker.add_argument("--broker-index", type=int, required=True, help="from 0; broker 0 is also the controller")
+    broker.add_argument("--controller", required=True, help="HOST:PORT, on the machine of broker 0")
+    broker.add_argument("--directory", type=Path, required=True)
+    produce = add_command("produce", produce_own_partitions, "send run_cluster_job.py's input to one broker, with lz4")
+    produce.add_argument("--kafka", required=True, help="the broker, as HOST:PORT")
+    for option in ["--broker-index", "--rate", "--seconds", "--seed", "--partitions", "--start-at"]:
+        produce.add_argument(option, type=int, required=True)
     add_node_arguments(add_command("node", run_nodes, "run this machine's nodes until SIGTERM"))
     job = add_command("job", run_job, "submit the job once all nodes have joined, and follow it to its end")
     add_job_arguments(job)
     job.add_argument("--node-count", type=int, required=True)
     job.add_argument("--backlog", action="store_true", help="generate as fast as possible instead of in real time")
+    job.add_argument("--start-at", type=int, help="only follow the job of run_cluster_job.py with this option")
+    job.add_argument("submit_options", nargs="*", help="options of 'lockstep submit', after --")
     digest = add_command("digest", digest_store, "compute the digests of the output on one store")
     digest.add_argument("--address", required=True)
     expected = add_command("expected", compute_expected_digests, "compute the digests of a run in one process")

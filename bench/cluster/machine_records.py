@@ -13,11 +13,11 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
 class RecordWriter:
-    """Thread-safe."""
+    """Appends, so that a command that is restarted after a fault keeps its records. Thread-safe."""
 
     def __init__(self, path: Path) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
-        self._file = path.open("w", buffering=1)
+        self._file = path.open("a", buffering=1)
         self._lock = threading.Lock()
 
     def write(self, kind: str, **fields: object) -> None:

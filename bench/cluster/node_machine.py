@@ -16,6 +16,7 @@ RESTART_DELAY_SECONDS = 1
 IGNORED_PATTERN = re.compile(r"\[debug\]|the generator of|browsers get")
 SNAPSHOT_PATTERN = re.compile(r"the snapshot of checkpoint (\d+)")
 TRAFFIC_PATTERN = re.compile(r"sent (\d+) control bytes and (\d+) frame bytes")
+EPOCH_FIELD_PATTERN = re.compile(r"(\w+)=(\d+)")
 
 
 class SupervisedNode:
@@ -27,7 +28,7 @@ class SupervisedNode:
         for index, option in enumerate(["--listen", "--api"]):
             port = arguments.first_port + 2 * offset + index if arguments.first_port else 0
             self._command += [option, f"{arguments.host}:{port}"]
-        self._command += ["--parallelism", "1", "--log-level", "debug", *arguments.node_options]
+        self._command += ["--log-level", "debug", *arguments.node_options]
         self._process: subprocess.Popen[str] | None = None
         self._checkpoint_id = 0
         self._log_record_count = 0
@@ -46,11 +47,13 @@ class SupervisedNode:
             self._checkpoint_id = int(match[1])
         elif match := TRAFFIC_PATTERN.search(line):
             self._records.write("traffic", control_bytes=int(match[1]), frame_bytes=int(match[2]))
+        elif "epoch totals" in line:
+            self._records.write("epochs", **{name: int(value) for name, value in EPOCH_FIELD_PATTERN.findall(line)})
         elif "saved checkpoint" in line or (
             not IGNORED_PATTERN.search(line) and self._log_record_count < MAX_LOG_RECORD_COUNT
         ):
             self._log_record_count += 1
-            self._records.write("log", text=line[:160])
+            self._records.write("log", text=line[:240])
 
     def sample(self) -> None:
         if self._process is not None:

@@ -1,6 +1,7 @@
 """Runs one MinIO server of a cluster benchmark, and computes the digests of the output that it holds."""
 
 import argparse
+import functools
 import hashlib
 import hmac
 import http.client
@@ -11,6 +12,7 @@ import subprocess
 import time
 import urllib.parse
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from xml.etree import ElementTree
 
@@ -19,6 +21,7 @@ from sink_digests import SinkDigests
 
 BUCKET = "lockstep"
 REGION = "us-east-1"
+KEYS_PER_TASK = 16
 
 
 def run_store(arguments: argparse.Namespace) -> None:
@@ -89,13 +92,21 @@ def list_keys(connection: http.client.HTTPConnection, prefix: str) -> Iterator[s
         parameters["continuation-token"] = token
 
 
+def digest_objects(address: str, sample_divisor: int, keys: list[str]) -> SinkDigests:
+    connection = http.client.HTTPConnection(address)
+    digests = SinkDigests(sample_divisor)
+    for key in keys:
+        digests.add_file(key.split("/")[-2], send_signed_get(connection, key, {}))
+    return digests
+
+
 def digest_store(arguments: argparse.Namespace) -> None:
-    connection = http.client.HTTPConnection(arguments.address)
-    digests = SinkDigests(arguments.sample)
-    prefix = f"{arguments.name}/output/"
-    for key in list(list_keys(connection, prefix)):
-        sink, _, file_name = key.removeprefix(prefix).partition("/")
-        if file_name.startswith("part-"):
-            digests.add_file(sink, send_signed_get(connection, key, {}))
+    keys = list_keys(http.client.HTTPConnection(arguments.address), f"{arguments.name}/output/")
+    file_keys = [key for key in keys if key.rpartition("/")[2].startswith("part-")]
+    key_lists = [file_keys[index : index + KEYS_PER_TASK] for index in range(0, len(file_keys), KEYS_PER_TASK)]
+    digests = SinkDigests()
+    with ProcessPoolExecutor() as executor:
+        for result in executor.map(functools.partial(digest_objects, arguments.address, arguments.sample), key_lists):
+            digests.add_digests(result)
     arguments.records.mkdir(parents=True, exist_ok=True)
     (arguments.records / f"digests-{arguments.address}.json").write_text(json.dumps(digests.sinks))

@@ -13,6 +13,7 @@
 #include "runtime/input/pipeline_input.h"
 #include "runtime/input/state_inheritance.h"
 #include "runtime/input/step_merger.h"
+#include "runtime/report_wait.h"
 
 namespace lockstep {
 namespace {
@@ -190,23 +191,39 @@ class EpochProtocol {
 
   // Waits for reads and for the results of a boundary only if nothing else wants an epoch, and for at most one epoch
   // interval.
-  bool IsReadyToReport() LOCKSTEP_IN_EVENT {
-    if (child_report_count_ < topology_.child_nodes.size()) return false;
+  std::optional<ReportWait> FindReportWait() LOCKSTEP_IN_EVENT {
+    if (child_report_count_ < topology_.child_nodes.size()) return ReportWait::kOtherNodes;
     const auto is_ready = [](const auto& pipeline) { return pipeline->IsReady(); };
     const auto has_backlog = [](const auto& pipeline) { return pipeline->HasBacklog(); };
     if ((!boundaries_.IsFiring() && std::ranges::all_of(pipelines_, is_ready)) ||
         std::ranges::any_of(pipelines_, has_backlog) || (GetReportFlags() & EpochReport::kHasDueWork) != 0 ||
         scheduler_.GetTime() >= report_deadline_) {
-      return executor_.HasCredit();
+      return executor_.FindExceededLimit();
     }
     scheduler_.WakeAt(report_deadline_);
-    return false;
+    return ReportWait::kInput;
+  }
+
+  void LogWaits(const EpochPlan& plan) LOCKSTEP_IN_EVENT {
+    constexpr std::chrono::seconds kLogPeriod(5);
+    const Duration now = scheduler_.GetTime();
+    wait_timer_.StartWait(ReportWait::kInput, now);
+    paused_epoch_count_ += !plan.consumes_input;
+    if (now - wait_timer_.period_start_time() < kLogPeriod || !spdlog::should_log(spdlog::level::debug)) return;
+    spdlog::debug("epoch totals: node={} epochs={} paused_epochs={} rows={} busy_ms={}; waits since the last line:{}",
+                  topology_.node_index, executor_.started_epoch_count(), paused_epoch_count_,
+                  executor_.GetMetrics().input_row_count, scheduler_.GetBusyTime() / std::chrono::milliseconds(1),
+                  wait_timer_.FinishPeriod());
   }
 
   void Report() LOCKSTEP_IN_EVENT {
     boundaries_.RecordProgress(executor_.started_epoch_count() - executor_.CountUnfinishedEpochs(),
                                (executor_.report_flags() & EpochReport::kHasDueWork) != 0, scheduler_.GetTime());
-    if (!IsReadyToReport()) return;
+    const std::optional<ReportWait> wait = FindReportWait();
+    wait_timer_.StartWait(
+        wait.value_or(topology_.parent_node >= 0 ? ReportWait::kOtherNodes : ReportWait::kEpochInterval),
+        scheduler_.GetTime());
+    if (wait) return;
     EpochReport report{std::vector<PipelineReport>(pipelines_.size()), GetReportFlags()};
     if (boundaries_.IsFiring()) report.flags |= EpochReport::kIsFiringBoundary;
     if (block_time_) report.flags |= EpochReport::kIsBlocked;
@@ -239,6 +256,7 @@ class EpochProtocol {
 
   void StartEpoch(const EpochPlan& plan) LOCKSTEP_IN_EVENT {
     for (const int child_node : topology_.child_nodes) host_.SendFrame(child_node, plan.Serialize());
+    LogWaits(plan);
     if (plan.consumes_input) are_reads_deferred_ = false;
     subtree_report_ = {};
     child_report_count_ = 0;
@@ -290,6 +308,8 @@ class EpochProtocol {
   Duration report_deadline_{};
   std::optional<Duration> block_time_;
   Duration blocked_time_{};
+  ReportWaitTimer wait_timer_{scheduler_.GetTime()};
+  uint64_t paused_epoch_count_ = 0;  // Those that consumed no input.
 };
 
 // Gives the protocol its mutex and its lifetime.

@@ -281,14 +281,19 @@ size_t EpochExecutor::CountInFlightBytes() const {
   return byte_count;
 }
 
-bool EpochExecutor::HasCredit() const {
+std::optional<ReportWait> EpochExecutor::FindExceededLimit() const {
   const size_t epoch_count = CountUnfinishedEpochs();
-  if (epoch_count >= FlowLimits::kMaxEpochCount || !exchange_.HasCredit(started_epoch_count_)) return false;
-  if (epoch_count < FlowLimits::kMinEpochCount) return true;
-  if (CountInFlightBytes() / epoch_count * (epoch_count + 1) > context_.limits.in_flight_bytes) return false;
+  if (epoch_count >= FlowLimits::kMaxEpochCount) return ReportWait::kEpochCount;
+  if (!exchange_.HasCredit(started_epoch_count_)) return ReportWait::kChannelCredit;
+  if (epoch_count < FlowLimits::kMinEpochCount) return std::nullopt;
+  if (CountInFlightBytes() / epoch_count * (epoch_count + 1) > context_.limits.in_flight_bytes)
+    return ReportWait::kInFlightBytes;
   QueueTimes times{.total = source_load_.EstimateTime(queued_source_row_count_)};
   for (const auto& [index, executor] : operators_) executor->AddQueueTimes(times);
-  return std::max(times.longest, times.total / options_.parallelism) <= context_.limits.queue_time;
+  if (times.is_ring_full) return ReportWait::kRingQueue;
+  if (times.total / options_.parallelism > context_.limits.queue_time) return ReportWait::kThreadQueue;
+  if (times.longest > context_.limits.queue_time) return ReportWait::kShardQueue;
+  return std::nullopt;
 }
 
 FiringConditions EpochExecutor::GetFiringConditions() const {

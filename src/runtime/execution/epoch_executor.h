@@ -3,10 +3,12 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "runtime/engine.h"
 #include "runtime/execution/ring_executor.h"
+#include "runtime/report_wait.h"
 
 namespace lockstep {
 
@@ -37,8 +39,8 @@ class EpochExecutor {
   // Starts whatever the events since the last call have made possible.
   void MakeProgress() LOCKSTEP_IN_EVENT;
 
-  // Whether the unfinished work is within the FlowLimits. If not, an event will change that without a further epoch.
-  bool HasCredit() const LOCKSTEP_IN_EVENT;
+  // Returns one of the FlowLimits that the unfinished work exceeds. An event will change that without a further epoch.
+  std::optional<ReportWait> FindExceededLimit() const LOCKSTEP_IN_EVENT;
 
   uint64_t started_epoch_count() const LOCKSTEP_IN_EVENT { return started_epoch_count_; }
   size_t CountUnfinishedEpochs() const LOCKSTEP_IN_EVENT { return started_epoch_count_ - finished_epoch_count_; }

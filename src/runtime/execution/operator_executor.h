@@ -36,6 +36,7 @@ struct ExecutionContext {
 struct QueueTimes {
   Duration longest{};
   Duration total{};
+  bool is_ring_full = false;
 };
 
 // Runs the shards of one operator on one node. Each takes the epochs in order, at its own pace.

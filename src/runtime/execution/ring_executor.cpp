@@ -16,7 +16,7 @@ void RingExecutor::ReceiveState(std::string state) {
 
 // A lap takes a message for each member even without rows, so the rows do not tell how long the queue is.
 void RingExecutor::AddQueueTimes(QueueTimes& times) const {
-  if (slots_.front().queue.size() >= 2 * FlowLimits::kMinEpochCount) times.longest = Duration::max();
+  times.is_ring_full |= slots_.front().queue.size() >= 2 * FlowLimits::kMinEpochCount;
 }
 
 bool RingExecutor::StartInput(ShardSlot& slot) {

@@ -21,6 +21,7 @@ def test_grid_on_several_servers_equals_the_reference(require_micromamba, tmp_pa
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)
     monkeypatch.setenv("LOCKSTEP_TOKEN", TOKEN)
+    monkeypatch.setenv("PYTHONPATH", f"{PROGRAM.parents[1]}:{TOOLS_DIRECTORY / 'servers'}")
 
     def build_command(name, *options):
         return [sys.executable, PROGRAM, name, f"--records={tmp_path / 'records'}", f"--binary={BINARY}", *options]
@@ -36,7 +37,15 @@ def test_grid_on_several_servers_equals_the_reference(require_micromamba, tmp_pa
         for index, address in enumerate(addresses):
             start_machine("store", minio_option, f"--address={address}", f"--directory={tmp_path / str(index)}")
         counts = [f"--node-count={PROCESS_COUNT}", f"--process-count={PROCESS_COUNT}", "--first-node-index=0"]
-        start_machine("node", f"--host={LOOPBACK_HOST}", "--first-port=0", *counts, "--", "--memory-limit=256MiB")
+        start_machine(
+            "node",
+            f"--host={LOOPBACK_HOST}",
+            "--first-port=0",
+            *counts,
+            "--",
+            "--memory-limit=256MiB",
+            "--parallelism=1",
+        )
         run_step("expected", *JOB_OPTIONS, "--reference", f"--directory={tmp_path / 'reference'}")
         run_step("job", *JOB_OPTIONS, "--backlog", counts[0])
         for address in addresses:
