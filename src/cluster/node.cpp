@@ -98,7 +98,7 @@ void Node::RunLeaderTask(const LeaderTask& task, int remaining_tick_count) {
 void Node::OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) {
   scope_.Post([this, sender, channel, bytes = std::make_shared<std::string>(std::move(bytes))] {
     if (channel != kControlChannel)
-      return attempts_.HandleFrame(channel_.get(), sender.node_id, channel, std::move(*bytes));
+      return attempts_.HandleFrame(channel_.get(), sender.node_id, channel & ~kUrgentChannelFlag, std::move(*bytes));
     proto::ControlMessage message;
     if (message.ParseFromString(*bytes)) return HandleMessage(sender, message);
     spdlog::warn("ignoring a malformed control message from node {:016x}", sender.node_id);

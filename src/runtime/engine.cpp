@@ -376,6 +376,12 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
 
 }  // namespace
 
+bool IsUrgentFrame(std::string_view frame) {
+  const auto kind = ByteReader(frame).Read<FrameKind>();
+  return kind == FrameKind::kReport || kind == FrameKind::kReportRequest || kind == FrameKind::kPlan ||
+         kind == FrameKind::kRingState;
+}
+
 std::shared_ptr<Engine> StartEngine(const std::shared_ptr<const PhysicalPlan>& plan, Assignment assignment,
                                     RestoredState state, const EngineOptions& options, Environment& environment,
                                     EngineHost& host) {

@@ -45,6 +45,9 @@ struct EngineOptions {
   double max_shard_utilization = 0.7;
 };
 
+// Whether the whole cluster waits for `frame`, an argument of EngineHost::SendFrame.
+bool IsUrgentFrame(std::string_view frame);
+
 // What an engine needs from its node. The engine calls it from any thread, possibly with a lock held, so no method may
 // block or call the engine before it returns.
 class EngineHost {
@@ -52,6 +55,7 @@ class EngineHost {
   virtual ~EngineHost() = default;
 
   // Frames to one node must arrive once and in order, or the attempt must fail. Never called for the node itself.
+  // Urgent frames (IsUrgentFrame) and the others need no order between them.
   // Frames that arrive before the receiver has created its engine must be kept for it.
   virtual void SendFrame(int node_index, std::string frame) = 0;
 

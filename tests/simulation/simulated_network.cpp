@@ -16,8 +16,8 @@ struct SimulatedNetwork::Link {
 
   Port* source = nullptr;
   Port* destination = nullptr;
-  std::array<std::deque<Message>, 2> lanes;  // Control messages and frames are delayed independently.
-  std::array<bool, 2> is_transmitting{};
+  std::array<std::deque<Message>, 3> lanes;  // Control messages and frames are delayed independently.
+  std::array<bool, 3> is_transmitting{};
   bool has_failed = false;
   bool is_disconnected = false;
 };
@@ -36,7 +36,7 @@ class SimulatedNetwork::Port final : public Transport {
     if (link == nullptr) link = std::make_shared<Link>(Link{this, network_.ports_.at(destination.node_id).get()});
     network_.max_link_count_ = std::max(network_.max_link_count_, links.size());
     if (link->has_failed) return;
-    const size_t lane = channel == kControlChannel ? 0 : 1;
+    const size_t lane = channel == kControlChannel ? 0 : (channel & kUrgentChannelFlag) == 0 ? 1 : 2;
     const Duration delay = network_.ReserveInterfaces(*link, bytes.size());
     link->lanes[lane].push_back({channel, std::move(bytes), network_.scheduler_.now() + delay});
     network_.Transmit(link, lane);

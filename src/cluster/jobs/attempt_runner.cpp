@@ -271,8 +271,9 @@ void AttemptRunner::Stop(Task on_stopped) {
 }
 
 void AttemptRunner::SendFrame(int node_index, std::string frame) {
+  const bool is_urgent = IsUrgentFrame(frame);
   auto bytes = std::make_shared<std::string>(std::move(frame));
-  scope_.Post([this, node_index, bytes] { channel_.SendFrame(node_index, attempt_id(), std::move(*bytes)); });
+  scope_.Post([=, this] { channel_.SendFrame(node_index, attempt_id(), std::move(*bytes), is_urgent); });
 }
 
 void AttemptRunner::StageOutput(OutputSegment segment) {

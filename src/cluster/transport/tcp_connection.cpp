@@ -110,9 +110,12 @@ SocketStream::Handler OutgoingConnection::CreateHandler(std::function<void()> ne
   };
 }
 
-void OutgoingConnection::Connect(const SocketAddress& address) {
-  const SocketStream::Handler on_connected = CreateHandler(
-      [this] { stream_.Handshake(asio::ssl::stream_base::client, CreateHandler([this] { StartWriting(); })); });
+void OutgoingConnection::Connect(const SocketAddress& address, std::chrono::milliseconds send_timeout) {
+  const SocketStream::Handler on_connected =
+      CreateHandler([this, timeout_ms = static_cast<unsigned>(send_timeout.count())] {
+        setsockopt(stream_.socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+        stream_.Handshake(asio::ssl::stream_base::client, CreateHandler([this] { StartWriting(); }));
+      });
   resolver_.async_resolve(address.host, std::to_string(address.port),
                           [this, on_connected](const std::error_code& error, const auto& endpoints) {
                             if (error || is_closed_) return on_connected(error);

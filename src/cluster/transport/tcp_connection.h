@@ -64,7 +64,8 @@ class OutgoingConnection : public std::enable_shared_from_this<OutgoingConnectio
   // `on_failure` runs at most once, and never after Close.
   OutgoingConnection(asio::io_context& io_context, asio::ssl::context* tls_context, std::function<void()> on_failure);
 
-  void Connect(const SocketAddress& address);
+  // The connection fails if sent bytes stay unacknowledged for `send_timeout`; 0 is the kernel's default.
+  void Connect(const SocketAddress& address, std::chrono::milliseconds send_timeout);
   void Send(uint64_t channel, std::string bytes);
   void Close();
 

@@ -10,6 +10,9 @@
 namespace lockstep {
 namespace {
 
+// Pings do not use the connection of urgent frames, so only this reveals that it alone has stalled.
+constexpr std::chrono::milliseconds kUrgentSendTimeout{30'000};
+
 class TcpTransport final : public Transport {
  public:
   TcpTransport(ThreadEnvironment& environment, TcpTransportOptions options)
@@ -37,13 +40,15 @@ class TcpTransport final : public Transport {
 
   void Send(const Endpoint& destination, uint64_t channel, std::string bytes) override {
     asio::dispatch(environment_.network_context(), [this, destination, channel, bytes = std::move(bytes)]() mutable {
-      FindOrConnect(destination).Send(channel, std::move(bytes));
+      FindOrConnect(destination, (channel & kUrgentChannelFlag) != 0).Send(channel, std::move(bytes));
     });
   }
 
   void Disconnect(uint64_t node_id) override {
     asio::dispatch(environment_.network_context(), [this, node_id] {
-      if (const auto entry = connections_.extract(node_id)) entry.mapped()->Close();
+      for (const bool is_urgent : {false, true}) {
+        if (const auto entry = connections_.extract({node_id, is_urgent})) entry.mapped()->Close();
+      }
     });
   }
 
@@ -58,9 +63,10 @@ class TcpTransport final : public Transport {
     });
   }
 
-  // A failed connection stays in the map, where it drops messages, until Disconnect.
-  OutgoingConnection& FindOrConnect(const Endpoint& destination) {
-    std::shared_ptr<OutgoingConnection>& connection = connections_[destination.node_id];
+  // A failed connection stays in the map, where it drops messages, until Disconnect. Urgent frames have their own,
+  // because they could not overtake the bytes in the kernel's buffers (journal/separate-machines.md).
+  OutgoingConnection& FindOrConnect(const Endpoint& destination, bool is_urgent) {
+    std::shared_ptr<OutgoingConnection>& connection = connections_[{destination.node_id, is_urgent}];
     if (connection != nullptr) return *connection;
     const Task on_failure = [this, node_id = destination.node_id] { listener_->OnLinkFailure(node_id); };
     connection = std::make_shared<OutgoingConnection>(environment_.network_context(), tls_context_.get(), on_failure);
@@ -71,7 +77,8 @@ class TcpTransport final : public Transport {
     hello.set_destination_node_id(destination.node_id);
     connection->Send(kControlChannel, hello.SerializeAsString());
     try {
-      connection->Connect(ParseSocketAddress(destination.address));
+      connection->Connect(ParseSocketAddress(destination.address),
+                          is_urgent ? kUrgentSendTimeout : std::chrono::milliseconds::zero());
     } catch (const PlanError&) {
       connection->Close();
       on_failure();
@@ -86,7 +93,8 @@ class TcpTransport final : public Transport {
   std::unique_ptr<asio::ssl::context> tls_context_;
   TransportListener* listener_ = nullptr;
   ConnectionLimiter limiter_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<OutgoingConnection>> connections_;  // By node id.
+  // By node id and urgency.
+  absl::flat_hash_map<std::pair<uint64_t, bool>, std::shared_ptr<OutgoingConnection>> connections_;
 };
 
 }  // namespace

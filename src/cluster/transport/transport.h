@@ -13,6 +13,8 @@ struct Endpoint {
 
 // The channel of control messages. Every other channel is an attempt id, and carries that attempt's frames.
 inline constexpr uint64_t kControlChannel = 0;
+// Added to an attempt id, it gives a second channel, whose few small frames do not queue behind other messages.
+inline constexpr uint64_t kUrgentChannelFlag = uint64_t{1} << 63;
 
 // Called on any thread. No method may block.
 class TransportListener {
@@ -21,7 +23,7 @@ class TransportListener {
 
   virtual void OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) = 0;
 
-  // A message to the node may have been lost. All further ones are dropped until Transport::Disconnect.
+  // A message to the node may have been lost. All further ones of its channel are dropped until Transport::Disconnect.
   virtual void OnLinkFailure(uint64_t node_id) = 0;
 };
 

@@ -70,9 +70,9 @@ void ViewChannel::FlushReports() {
   for (const proto::Report& report : message.reports().reports()) on_report_(report);
 }
 
-void ViewChannel::SendFrame(int node_index, uint64_t attempt_id, std::string frame) {
+void ViewChannel::SendFrame(int node_index, uint64_t attempt_id, std::string frame, bool is_urgent) {
   links_.Watch(endpoints_[node_index], false);
-  links_.SendBytes(endpoints_[node_index], attempt_id, std::move(frame));
+  links_.SendBytes(endpoints_[node_index], is_urgent ? attempt_id | kUrgentChannelFlag : attempt_id, std::move(frame));
 }
 
 }  // namespace lockstep

@@ -39,7 +39,7 @@ class ViewChannel {
 
   void SendReport(proto::Report report);
   void ForwardReport(proto::Report report);
-  void SendFrame(int node_index, uint64_t attempt_id, std::string frame);
+  void SendFrame(int node_index, uint64_t attempt_id, std::string frame, bool is_urgent);
 
  private:
   void FlushReports();
