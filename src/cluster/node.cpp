@@ -23,6 +23,7 @@ proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoin
   member.set_address(endpoint.address);
   member.set_api_url(options.api_url);
   member.set_weight(options.weight);
+  member.set_parallelism(options.engine.parallelism);
   member.set_has_read_only_spill_directory(options.has_read_only_spill_directory);
   member.set_release(options.release.name);
   member.set_min_cluster_version(options.release.min_cluster_version);

@@ -18,6 +18,9 @@
 namespace lockstep {
 namespace {
 
+// A grid sends fewer packets and 75% more bytes, and a node's bytes grow with its threads.
+constexpr int kMaxPeersPerThread = 16;
+
 // One node's side of the epoch protocol. For each epoch, reports travel up the tree of nodes and the plan travels down:
 //
 //   report -> cut -> slice the partitions -> operators, with exchanges between them -> staged output
@@ -33,7 +36,8 @@ class EpochProtocol {
         scheduler_(scheduler),
         environment_(environment),
         host_(host),
-        topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
+        topology_(assignment_.key_groups, options.node_index,
+                  std::min(options.grid_min_node_count, kMaxPeersPerThread * assignment_.min_parallelism + 1)),
         graph_(AdaptPlanToPartitions(plan, CountPartitions(*plan), assignment_.separate_scopes,
                                      assignment_.propagating_tables),
                topology_),

@@ -28,6 +28,7 @@ struct Assignment {
   std::map<int, std::vector<AssignedPartition>> partitions;  // By table index, then by partition index.
   std::set<uint32_t> separate_scopes;                        // See PlannerOptions.
   std::set<int> propagating_tables;  // The indexes of those with TableProgress::propagates_idleness.
+  int min_parallelism = 1;           // Of all nodes.
 };
 
 struct EngineOptions {
@@ -39,8 +40,9 @@ struct EngineOptions {
   std::shared_ptr<BufferManager> buffer_manager = GetProcessBufferManager();  // The jobs of a node share it.
   uint64_t first_checkpoint_id = 1;                                           // The following ones count up from it.
   bool is_input_paused = false;                                               // See Engine::SetInputPaused.
-  bool holds_results = false;    // See EpochPlan. Applies until Engine::ReleaseResults.
-  int grid_min_node_count = 17;  // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
+  bool holds_results = false;  // See EpochPlan. Applies until Engine::ReleaseResults.
+  // From this size on, or from fewer nodes with few threads, the exchange has two hops and about 2 * sqrt(N) peers.
+  int grid_min_node_count = 65;
   // A shard is divided if it would take this share of one thread on a saturated node.
   double max_shard_utilization = 0.7;
 };

@@ -188,6 +188,8 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
   options.is_input_paused = restoration.manifest.pauses_input();
   options.holds_results = restoration.manifest.holds_results();
+  restoration.assignment.min_parallelism = static_cast<int>(
+      std::ranges::min_element(channel_.view().members(), {}, &proto::Member::parallelism)->parallelism());
   engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state.restored),
                         options, context_.environment, *this);
   for (auto& [node_index, frame] : std::exchange(early_frames_, {}))

@@ -1,6 +1,7 @@
 #include "runtime/exchange/operator_ring.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "runtime/exchange/batch_order.h"
 
@@ -9,12 +10,19 @@ namespace {
 
 // Each member adds a message's latency to every epoch.
 constexpr int kMaxMemberCount = 16;
+// With fewer nodes, the rows of one operator are a small part of what its owner receives.
+constexpr int kMinDirectNodeCount = 9;
 
 }  // namespace
 
+int OperatorRing::CountMembers(const Topology& topology) {
+  if (topology.group_count > 1) return std::min(topology.group_count, kMaxMemberCount);
+  return topology.node_count < kMinDirectNodeCount ? 1 : static_cast<int>(std::sqrt(topology.node_count));
+}
+
 OperatorRing::OperatorRing(const Topology& topology, uint32_t owner_key_group) {
   const int owner_node = topology.key_groups.FindOwner(owner_key_group);
-  const int member_count = std::min(topology.group_count, kMaxMemberCount);
+  const int member_count = CountMembers(topology);
   // Members are in different groups, so that different nodes relay their rows.
   const auto get_node = [&](int member) {
     return (owner_node + (member + 1) * topology.node_count / member_count) % topology.node_count;

@@ -17,6 +17,9 @@ namespace lockstep {
 // it alone fires windows and takes snapshots, and it passes the state to the first member for the next epoch.
 class OperatorRing {
  public:
+  // Returns 1 if the cluster is too small for a ring.
+  static int CountMembers(const Topology& topology);
+
   OperatorRing(const Topology& topology, uint32_t owner_key_group);
 
   // The key group by which rows reach this node; empty if it is not a member.

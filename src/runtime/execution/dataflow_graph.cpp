@@ -168,7 +168,7 @@ void DataflowGraph::PlaceOperator(int operator_index, const Topology& topology) 
   const std::string_view base_id = GetBaseStateId(step.state_id);
   layout.single_key_group = GetKeyGroup(XXH3_64bits(base_id.data(), base_id.size()));
   const auto is_source = [&](int index) { return std::holds_alternative<SourceStep>(plan_->nodes[index].step); };
-  if (topology.group_count > 1 && step.has_small_state && step.inputs.front().is_ordered &&
+  if (OperatorRing::CountMembers(topology) > 1 && step.has_small_state && step.inputs.front().is_ordered &&
       std::ranges::all_of(layout.producer_indexes, is_source)) {
     layout.ring.emplace(topology, layout.single_key_group);
     layout.single_key_group = layout.ring->own_key_group().value_or(layout.single_key_group);
