@@ -163,7 +163,8 @@ class EpochProtocol {
             .read_ahead_bytes = budget.read_ahead / pipeline_count,
             .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
             .parallelism = options_.parallelism,
-            .extra_batch_count = limits_.extra_batch_count};
+            .extra_batch_count = limits_.extra_batch_count,
+            .batch_factor = limits_.batch_factor};
   }
 
   void OpenPipelines(const std::vector<PartitionState>& partitions) {

@@ -21,8 +21,13 @@ constexpr size_t kMaxSliceBytes = size_t{64} << 20;
 
 // On a grid an epoch waits for the slowest of many nodes in each hop, and their delays average out only over a queue.
 constexpr int kGridQueueFactor = 4;
-// That queue forms only if a node that is slow for a moment still has input for the next cuts.
-constexpr size_t kGridExtraBatchCount = 2;
+// With these, reads continue during a cut's round trip, and a node that is slow for a moment still has input for the
+// next cuts. In the smallest clusters they would cost more memory than they gain.
+constexpr size_t kExtraBatchCount = 2;
+constexpr int kMinExtraBatchNodeCount = 4;
+// An epoch must last longer than a cut's round trip and a ring's lap, which grow with the cluster.
+constexpr int kMaxBatchFactor = 4;
+constexpr int kNodesPerBatchFactor = 4;
 
 // Enough to bridge the growth of a hash table, and within the delay that a checkpoint may have.
 constexpr Duration kQueueTime = milliseconds(40);
@@ -54,18 +59,22 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
   const size_t max_channel_bytes = budget_bytes / sender_count;
   const size_t result_bytes = budget_bytes / full_epoch_count;
   const size_t frame_bytes = ExchangeSizes(options.batch_size).max_frame_bytes;
-  return {.epoch_bytes = row_budget_bytes / full_epoch_count,
-          .result_bytes = result_bytes,
-          .in_flight_bytes = std::min(row_budget_bytes, queue_factor * full_epoch_count * kFullEpochBytes),
-          .queue_time = is_grid ? queue_factor * std::max(epoch_interval, kQueueTime) : queue_time,
-          .slice_bytes = std::clamp(2 * result_bytes, frame_bytes, kMaxSliceBytes),
-          .computed_bytes = std::max(3 * result_bytes, frame_bytes),
-          .received_bytes = std::max(budget_bytes, frame_bytes),
-          .prioritizes_reads = is_cluster,
-          .extra_batch_count = is_grid ? kGridExtraBatchCount : 0,
-          .min_channel_bytes = std::min(frame_bytes, max_channel_bytes),
-          .max_channel_bytes = max_channel_bytes,
-          .channel_latency = std::clamp(options.checkpoint_interval / 2, kMinChannelLatency, kMaxChannelLatency)};
+  const int batch_factor =
+      std::clamp(std::min(options.parallelism, topology.node_count / kNodesPerBatchFactor), 1, kMaxBatchFactor);
+  return {
+      .batch_factor = static_cast<size_t>(batch_factor),
+      .epoch_bytes = row_budget_bytes / full_epoch_count,
+      .result_bytes = result_bytes,
+      .in_flight_bytes = std::min(row_budget_bytes, full_epoch_count * kFullEpochBytes * queue_factor * batch_factor),
+      .queue_time = is_grid ? queue_factor * std::max(epoch_interval, kQueueTime) : batch_factor * queue_time,
+      .slice_bytes = std::clamp(2 * result_bytes, frame_bytes, kMaxSliceBytes),
+      .computed_bytes = std::max(3 * result_bytes, frame_bytes),
+      .received_bytes = std::max(budget_bytes, frame_bytes),
+      .prioritizes_reads = is_cluster,
+      .extra_batch_count = topology.node_count >= kMinExtraBatchNodeCount ? kExtraBatchCount : 0,
+      .min_channel_bytes = std::min(frame_bytes, max_channel_bytes),
+      .max_channel_bytes = max_channel_bytes,
+      .channel_latency = std::clamp(options.checkpoint_interval / 2, kMinChannelLatency, kMaxChannelLatency)};
 }
 
 }  // namespace lockstep

@@ -18,6 +18,7 @@ struct FlowLimits {
   static FlowLimits Compute(const PhysicalPlan& plan, const Topology& topology, const EngineOptions& options,
                             Duration epoch_interval);
 
+  size_t batch_factor = 1;     // Multiplies the default number of rows that a node adds to an epoch.
   size_t epoch_bytes = 0;      // Of the source rows of one epoch.
   size_t result_bytes = 0;     // Of one step of firing in every shard.
   size_t in_flight_bytes = 0;  // Of the source rows and results of all unfinished epochs.

@@ -185,8 +185,9 @@ OrderKey PipelineInput::GetFrontier() const { return frontiers_.empty() ? kLastO
 size_t PipelineInput::GetBatchSize() const {
   if (limits_.batch_size != 0) return limits_.batch_size;
   const size_t epoch_bytes = std::max(limits_.epoch_bytes, kMinEpochBytes);
-  return std::clamp<size_t>(epoch_bytes / std::max(row_byte_size_, computed_row_bytes_), 1,
-                            std::max(kDefaultBatchSize, kMinBatchRowsPerPartition * entries_.size()));
+  return std::clamp<size_t>(
+      epoch_bytes / std::max(row_byte_size_, computed_row_bytes_), 1,
+      std::max(kDefaultBatchSize * limits_.batch_factor, kMinBatchRowsPerPartition * entries_.size()));
 }
 
 // Reads go to the least order key, so only about one chunk of each partition lies above the frontier.

@@ -24,6 +24,7 @@ class PipelineInput {
     size_t prefetch_bytes = 0;  // For each table.
     int parallelism = 1;
     size_t extra_batch_count = 0;  // Reading continues for this many batches after the buffer counts as full.
+    size_t batch_factor = 1;       // Multiplies the default batch size.
   };
 
   // Opens the connectors' sessions, which may block; it does not need the mutex.
