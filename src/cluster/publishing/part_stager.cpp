@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kBufferedObjectCount = 4;
 constexpr size_t kMemoryShareDivisor = 8 * kBufferedObjectCount;
 constexpr size_t kMinFlushBytes = size_t{1} << 20;
+// The upload of a large snapshot takes seconds, and a full buffer stops the input of the whole cluster.
+constexpr size_t kMaxDeferredBytes = size_t{256} << 20;
+constexpr size_t kDeferredShareDivisor = 32;  // Of the memory limit.
 constexpr size_t kRunsPerWriter = 64;
 constexpr size_t kMaxUploadCount = 4;
 constexpr size_t kUploadShareDivisor = 64;  // Of the memory limit.
@@ -50,6 +53,7 @@ PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan>
                     context.options.bytes_per_writer / kRunsPerWriter + 1},
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
+      max_deferred_bytes_(std::min(memory_limit / kDeferredShareDivisor, kMaxDeferredBytes)),
       writer_(std::make_shared<PartWriter>(
           context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_, std::move(cache),
           std::move(restored), CreateUploadQueue(context.store, context.environment, memory_limit, flush_bytes_))),
@@ -77,7 +81,7 @@ void PartStager::AddSnapshot(NodeSnapshot snapshot) {
   StartNextWrite();
 }
 
-bool PartStager::IsFull() const { return buffered_bytes_ > kBufferedObjectCount * flush_bytes_; }
+bool PartStager::IsFull() const { return buffered_bytes_ > kBufferedObjectCount * flush_bytes_ + deferred_bytes_; }
 
 void PartStager::StartNextWrite() {
   if (is_writing_) return;
@@ -89,6 +93,7 @@ void PartStager::StartNextWrite() {
 
 void PartStager::WriteSnapshot() {
   is_writing_ = true;
+  deferred_bytes_ = max_deferred_bytes_;
   auto snapshot = std::make_shared<NodeSnapshot>(std::move(snapshots_.front()));
   snapshots_.pop_front();
   CheckpointOutput output = TakeOutput(snapshot->checkpoint_id);
@@ -123,6 +128,7 @@ PartStager::CheckpointOutput PartStager::TakeOutput(uint64_t checkpoint_id) {
 void PartStager::FinishWrite(size_t byte_count) {
   is_writing_ = false;
   buffered_bytes_ -= byte_count;
+  deferred_bytes_ = std::min(deferred_bytes_, buffered_bytes_);
   StartNextWrite();
   callbacks_.on_buffer_released();
 }

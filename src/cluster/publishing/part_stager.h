@@ -45,11 +45,13 @@ class PartStager {
   std::shared_ptr<const PhysicalPlan> plan_;
   SortOptions sort_options_;
   size_t flush_bytes_;
+  size_t max_deferred_bytes_;
   std::shared_ptr<PartWriter> writer_;
   Callbacks callbacks_;
   std::map<uint64_t, CheckpointOutput> outputs_;  // By checkpoint id.
   std::deque<NodeSnapshot> snapshots_;
   size_t buffered_bytes_ = 0;  // Including those of the current write.
+  size_t deferred_bytes_ = 0;  // The additional room for output that waits, or has waited, behind a snapshot.
   bool is_writing_ = false;
   TaskScope scope_;
 };
