@@ -13,7 +13,7 @@ from store_machine import BUCKET
 
 MAX_LOG_RECORD_COUNT = 250
 RESTART_DELAY_SECONDS = 1
-IGNORED_PATTERN = re.compile(r"\[debug\]|the generator of|browsers get")
+IGNORED_PATTERN = re.compile(r"\[debug\](?! a connection)|the generator of|browsers get")
 SNAPSHOT_PATTERN = re.compile(r"the snapshot of checkpoint (\d+)")
 TRAFFIC_PATTERN = re.compile(r"sent (\d+) control bytes and (\d+) frame bytes")
 EPOCH_FIELD_PATTERN = re.compile(r"(\w+)=(\d+)")

@@ -16,7 +16,7 @@ struct SimulatedNetwork::Link {
 
   Port* source = nullptr;
   Port* destination = nullptr;
-  std::array<std::deque<Message>, 3> lanes;  // Control messages and frames are delayed independently.
+  std::array<std::deque<Message>, 3> lanes;  // Control messages, frames and urgent frames are delayed independently.
   std::array<bool, 3> is_transmitting{};
   bool has_failed = false;
   bool is_disconnected = false;

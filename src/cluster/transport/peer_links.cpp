@@ -8,6 +8,10 @@ namespace {
 constexpr int kIdleTimeoutTicks = CountTicks(10'000);
 constexpr int kMaxRecentViewCount = 6;
 constexpr int kViewExpiryTicks = CountTicks(20'000);
+// Pings wait behind frames. Among the hundreds of links of a busy cluster, some link is late every few seconds
+// (journal/separate-machines.md).
+constexpr int kMinManyLinksNodeCount = 9;
+constexpr int kDataLinkFactor = 3;
 constexpr size_t kMaxPingsPerTick = 4;  // Besides those to neighbours.
 constexpr Duration kMinCongestionDelay = std::chrono::milliseconds(150);
 constexpr int kMinCongestionFactor = 4;  // Relative to the median delay of the peers.
@@ -49,12 +53,13 @@ void PeerLinks::Watch(const Endpoint& peer, bool is_neighbour) {
 
 void PeerLinks::BeginView(int node_count) {
   timeout_factor_ = GetTimeoutFactor(node_count);
+  has_many_links_ = node_count >= kMinManyLinksNodeCount;
   recent_view_count_ = std::min(recent_view_count_ + 1, kMaxRecentViewCount);
 }
 
 // Only neighbours have to notice a failed node, and a new link waits for a handshake while all nodes open theirs.
 int PeerLinks::GetTimeoutTicks(const Link& link) const {
-  if (timeout_factor_ == 1) return kPeerTimeoutTicks;
+  if (timeout_factor_ == 1) return kPeerTimeoutTicks * (has_many_links_ && !link.is_neighbour ? kDataLinkFactor : 1);
   const int link_factor = link.is_neighbour && link.has_responded ? 1 : timeout_factor_;
   return kPeerTimeoutTicks * timeout_factor_ * link_factor * std::max(recent_view_count_, 1);
 }

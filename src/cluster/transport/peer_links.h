@@ -76,6 +76,7 @@ class PeerLinks {
   Transport& transport_;
   std::map<uint64_t, Link> links_;  // By node id.
   Duration delay_{};
+  bool has_many_links_ = false;  // The cluster as a whole.
   bool is_congested_ = false;
   int timeout_factor_ = 1;
   int recent_view_count_ = 0;
