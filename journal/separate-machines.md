@@ -8,3 +8,4 @@ Each cluster was started for one question that processes on one machine had left
 2. On 4 machines a cut's round trip took 34 ms, in which nothing was read; on one machine it takes under 1 ms. Which of reading further ahead, larger epochs and a ring without a grid lifts 16 machines to 20 million events per second?
 3. With larger epochs, 16 machines waited for the ring, whose every hop took 25 to 60 ms. Does a connection of its own remove that, and what is the rate of a whole, checked run?
 4. On 48 machines of 4 cores, does the direct exchange beat the grid, and what limits it? Bytes are nearly free on one machine, and 32 cores cannot produce the rate that saturates the ring.
+5. Do 24 machines of 4 cores follow 20 million events per second from real brokers? With its brokers and producers, that needs far more than 32 cores.

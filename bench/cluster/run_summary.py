@@ -70,7 +70,7 @@ class ClusterRun:
     def summarize(self) -> Record:
         end = self._find_end_of_input()
         first_restart_time = min([*self._attempt_times[1:], end])
-        summary = {
+        return {
             "machines": len(self._nodes) + len(self._stores),
             "nodes": len(self._nodes),
             **{name: self._statuses[-1][name] for name in ["state", "input_events", "late_rows"]},
@@ -78,10 +78,8 @@ class ClusterRun:
             "seconds_until_finished": round(self._statuses[-1]["time"] - self._start),
             "attempts": len(self._attempt_times),
             "first_attempt": self._describe_interval((self._start + WARM_UP_SECONDS, first_restart_time)),
+            "all_attempts": self._describe_interval((self._start + WARM_UP_SECONDS, end)),
         }
-        if first_restart_time < end:
-            summary["later_attempts"] = self._describe_interval((first_restart_time, end))
-        return summary
 
     def _find_end_of_input(self) -> float:
         """On a backlog, returns a time just after the nodes' last log lines that precede their last rows."""

@@ -66,6 +66,15 @@ TEST_F(PeerLinksTest, APeerThatStaysOutsideTheViewTimesOut) {
   EXPECT_FALSE(links_.HandleTick({}).empty());
 }
 
+TEST_F(PeerLinksTest, ALinkOutsideTheTreeHasALongerTimeoutFromNineNodesOn) {
+  for (const int node_count : {8, 9}) {
+    links_.UnwatchAll();
+    links_.BeginView(node_count);
+    links_.Watch({.node_id = 1}, false);
+    EXPECT_EQ(CountTicksUntilTimeout(), (node_count == 8 ? 1 : 3) * kPeerTimeoutTicks);
+  }
+}
+
 TEST_F(PeerLinksTest, RecentViewsLengthenTimeoutsOnlyInAVeryLargeCluster) {
   InstallView(1000);
   const int first_tick_count = CountTicksUntilTimeout();
