@@ -20,6 +20,8 @@ from run_kafka_job import add_stream_arguments, build_stream, create_topics, sta
 
 STARTUP_SECONDS = 8
 DRAIN_SECONDS = 25
+# The first placement weighs partitions by their unread records, as in a topic that is already in use.
+SUBMIT_DELAY_SECONDS = 3
 JOB_NAME = "vireo"
 
 
@@ -61,6 +63,8 @@ def run_job(arguments: argparse.Namespace) -> None:
     create_topics(arguments.kafka, stream.partition_count, arguments.retention_seconds)
     write_kafka_job(directory, arguments.kafka, f"'scan.watermark.idle-timeout' = '{arguments.idle_timeout_ms} ms'")
     with digest_output(directory / "actual", stream, "kafka", arguments.kafka, "", *SINK_NAMES):
+        if arguments.start_at:
+            time.sleep(max(arguments.start_at + SUBMIT_DELAY_SECONDS - time.time(), 0))
         subprocess.run([binary, "submit", directory / "kafka.sql", f"--name={JOB_NAME}", store], check=True)
         start_time = arguments.start_at or time.time() + STARTUP_SECONDS
         clock_offset_ms = stream.compute_clock_offset_ms(start_time)

@@ -9,3 +9,4 @@ Each cluster was started for one question that processes on one machine had left
 3. With larger epochs, 16 machines waited for the ring, whose every hop took 25 to 60 ms. Does a connection of its own remove that, and what is the rate of a whole, checked run?
 4. On 48 machines of 4 cores, does the direct exchange beat the grid, and what limits it? Bytes are nearly free on one machine, and 32 cores cannot produce the rate that saturates the ring.
 5. Do 24 machines of 4 cores follow 20 million events per second from real brokers? With its brokers and producers, that needs far more than 32 cores.
+6. That run was limited by one node with 1.4 times the input, and its output could not be checked. Do 24 machines follow 20 million if the partitions are placed by their rates?
