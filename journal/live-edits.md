@@ -23,6 +23,7 @@ killed job, and with one that of a stopped job.
 |---|---|---|---|---|
 | 200,000 events/s, load average over 90 on 32 cores | 2.76 s | 0.89 s | 0.51 s | Timed out |
 | 40,000 events/s, likewise | 2.05 s | 2.88 s | 0.26 s | 58,048 rows equal the reference's |
+| 700,000 events/s, load average up to 150 | 5.00 s | 1.55 s | 5.47 s | 853,611 rows equal one node's, and 76,817 rows of 13,630 keys the reference's |
 
 Such runs cannot show the target of 1 s, since the job pauses longer without an edit. In the first, 0.1 to 0.35 s passed from each admission to the new attempt, and 1.1 to 1.5 s more to its first checkpoint.
 Untried: compiling the plan on the nodes before the hold, and requesting that checkpoint without waiting for the first output.
