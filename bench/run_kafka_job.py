@@ -70,7 +70,7 @@ def parse_arguments() -> argparse.Namespace:
         "--check-binary",
         type=Path,
         default=PROJECT_DIRECTORY / "build/lockstep",
-        help="this checkout's program, which computes the expected rows; --binary may be an earlier release",
+        help="this checkout's program, which generates the input and the expected rows; --binary may be a release",
     )
     parser.add_argument("--backlog", action="store_true", help="produce all input before the job starts")
     parser.add_argument("--kill", action="store_true", help="kill a follower under load")
@@ -178,7 +178,8 @@ class MainJob:
         create_topics(self._servers, arguments.partitions, None if arguments.backlog else arguments.retention_seconds)
         if arguments.backlog:
             subprocess.run(
-                self._stream.build_produce_command(arguments.binary, self._servers, arguments.compression), check=True
+                self._stream.build_produce_command(arguments.check_binary, self._servers, arguments.compression),
+                check=True,
             )
         broker_seconds = -self._read_broker_seconds()
         with digest_output(self._directory / "actual", self._stream, "kafka", self._servers, "", *SINK_NAMES):
@@ -231,7 +232,7 @@ class MainJob:
         write_kafka_job(self._directory, self._servers, timeout_option)
         self._clock_offset_ms = self._stream.compute_clock_offset_ms(time.time() + STARTUP_SECONDS)
         produce_command = self._stream.build_produce_command(
-            arguments.binary, self._servers, arguments.compression, self._clock_offset_ms
+            arguments.check_binary, self._servers, arguments.compression, self._clock_offset_ms
         )
         with start_process(self._run_command, self._directory) as job:
             with start_process(produce_command, self._directory):
@@ -257,7 +258,7 @@ class MainJob:
 def main() -> None:
     arguments = parse_arguments()
     arguments.binary = arguments.binary.resolve()
-    arguments.check_binary = arguments.check_binary.resolve(strict=not arguments.no_check)
+    arguments.check_binary = arguments.check_binary.resolve(strict=True)
     with tempfile.TemporaryDirectory(prefix="lockstep-bench-", dir=arguments.directory) as temporary_directory:
         directory = Path(temporary_directory).resolve()
         with KafkaCluster(
