@@ -25,10 +25,11 @@ struct PartitionInfo {
 
 // Where to resume a partition. The default is its start.
 struct ReadPosition {
-  std::string resume_token;       // Of a chunk that began at or before `offset`.
-  int64_t offset = 0;             // Records with a lower offset are skipped.
-  int32_t leader_epoch = -1;      // The last PartitionObservation::leader_epoch of an earlier reader.
-  bool affects_idleness = false;  // Only then does the reader report PartitionObservation::rejects_writes.
+  std::string resume_token;           // Of a chunk that began at or before `offset`.
+  int64_t offset = 0;                 // Records with a lower offset are skipped.
+  int32_t leader_epoch = -1;          // The last PartitionObservation::leader_epoch of an earlier reader.
+  bool affects_idleness = false;      // Only then does the reader report PartitionObservation::rejects_writes.
+  bool needs_readable_times = false;  // ReadResult::min_readable_age should also cover the time between two reads.
 };
 
 // The append timestamp of a record that has none. It is below every clock, so it moves none.
@@ -90,6 +91,8 @@ struct ReadResult {
   std::optional<Duration> open_transaction_age;
   // With kData: so long ago, the source last found the chunk's first record unreadable. 0 if it does not observe that.
   Duration readable_age{};
+  // With kData: all records of the chunk have been readable for at least so long.
+  Duration min_readable_age{};
 };
 
 // Reads one partition in order. One thread at a time may use it; readers of different partitions are independent.

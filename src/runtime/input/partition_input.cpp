@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kStatusRefreshInterval = std::chrono::milliseconds(100);
 // Records are a backlog if their partition was last caught up longer ago than this.
 constexpr Duration kMinBacklogAge = 2 * kMaxCaughtUpAge;
-// They span more than the maximum append delay, after which the exact age of a record does not matter.
-constexpr size_t kMaxEndOffsetCount = 64;
 
 std::vector<WatermarkOverride> SelectReplayedOverrides(const TableScanState& table, const PartitionState& state) {
   using Kind = WatermarkOverride::Kind;
@@ -40,7 +38,7 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
     : table_(table),
       info_(std::move(info)),
       start_{start.state.resume_token, GetOffset(start.state.position), start.state.leader_epoch,
-             table.watermark_options.idle_timeout_ms != 0},
+             table.watermark_options.idle_timeout_ms != 0, start.state.append && !table.is_bounded},
       replayed_overrides_(SelectReplayedOverrides(table, start.state)),
       scheduler_(scheduler),
       environment_(environment),
@@ -138,6 +136,7 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
                        .is_at_readable_end = result->status == ReadStatus::kPending && result->is_at_readable_end,
                        .status = result->status,
                        .unreadable_time = start_time - result->readable_age};
+    if (result->min_readable_age != Duration{}) read.readable_time = scheduler_.GetTime() - result->min_readable_age;
     if (result->status == ReadStatus::kCaughtUp) read.caught_up_time = start_time - result->caught_up_age;
     // The records of an open transaction will take effect after it, so steps and advances need not wait for them.
     if (result->status == ReadStatus::kPending && result->open_transaction_age) {
@@ -173,9 +172,10 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
   while (auto entry = early_reads_.extract(next_append_sequence_)) {
     ++next_append_sequence_;
     --running_read_count_;
-    auto& [chunk, unread_record_count, caught_up_time, is_at_readable_end, status, unreadable_time] = entry.mapped();
+    auto& [chunk, unread_record_count, caught_up_time, is_at_readable_end, status, unreadable_time, readable_time] =
+        entry.mapped();
     if (chunk) {
-      AppendChunk(std::move(chunk), unread_record_count, unreadable_time);
+      AppendChunk(entry.mapped());
     } else {
       read_delay_timer_.RecordEmptyRead(status, is_at_readable_end, unread_record_count, scheduler_.GetTime());
     }
@@ -195,27 +195,26 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
   NotifyChange();
 }
 
-void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count,
-                                 Duration unreadable_time) {
+void PartitionInput::AppendChunk(CompletedRead& read) {
+  std::shared_ptr<DecodedChunk> chunk = std::move(read.chunk);
+  const int64_t unread_record_count = read.unread_record_count;
   LOCKSTEP_CHECK(undecoded_chunk_count_ > 0, "partition '{}' has a chunk from a read without status kData", info_.name);
   --undecoded_chunk_count_;
   const Duration now = scheduler_.GetTime();
   const int64_t chunk_end_offset = GetOffset(chunk->end_position);
   const int64_t end_offset = chunk_end_offset + std::max<int64_t>(unread_record_count, 0);
-  end_offsets_.erase(end_offsets_.begin(),
-                     std::ranges::lower_bound(end_offsets_, chunk_end_offset, {}, &EndOffset::offset));
   if (!first_end_offset_) first_end_offset_ = caught_up_time_ ? -1 : end_offset;
-  if (end_offsets_.size() == kMaxEndOffsetCount) end_offsets_.pop_back();
-  if (end_offsets_.empty() || end_offset > end_offsets_.back().offset) end_offsets_.push_back({end_offset, now});
+  end_offsets_.RecordEndOffset(end_offset, now);
   // The median corrects a slow local clock, and the local clock corrects a median that a delayed plan has carried.
   const int64_t median_time_ms = (now + table_.median_clock_offset) / std::chrono::milliseconds(1);
-  chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms), end_offsets_.front().time,
+  chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms),
+                    std::min(end_offsets_.FindReadableTime(chunk_end_offset).value(), read.readable_time),
                     !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge,
                     chunk_end_offset <= *first_end_offset_};
   chunk->arrival.caught_up_time = caught_up_time_;
   const auto first_offset = chunk->offsets.empty() ? std::nullopt : std::optional(chunk->offsets.front());
-  const ReadDelay delay =
-      read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count, now - unreadable_time, now);
+  const ReadDelay delay = read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count,
+                                                        now - read.unreadable_time, now);
   chunk->arrival.read_delay = delay.end_time - delay.start_time;
   chunk->arrival.read_delay_age = now - delay.end_time;
   if (backlog_detector_) backlog_detector_->CheckChunk(*chunk, info_.name, table_);

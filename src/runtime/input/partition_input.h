@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "connectors/end_offset_history.h"
 #include "runtime/engine.h"
 #include "runtime/input/ambiguous_backlog.h"
 #include "runtime/input/append_order_buffer.h"
@@ -84,13 +85,8 @@ class PartitionInput {
     std::optional<Duration> caught_up_time;
     bool is_at_readable_end = false;
     ReadStatus status = ReadStatus::kPending;
-    Duration unreadable_time{};  // See ReadResult::readable_age.
-  };
-
-  // The log had reached `offset` at `time`.
-  struct EndOffset {
-    int64_t offset = 0;
-    Duration time{};
+    Duration unreadable_time{};                // See ReadResult::readable_age.
+    Duration readable_time = Duration::max();  // See ReadResult::min_readable_age.
   };
 
   // Every active partition had proposed `watermark` at `time`.
@@ -106,7 +102,7 @@ class PartitionInput {
   void RefreshStatusIfDue(Duration now);
   void FinishRead(const ReadResult& result, bool has_records);  // `result` has no chunk.
   void FinishDecoding(uint64_t sequence, CompletedRead read);
-  void AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count, Duration unreadable_time);
+  void AppendChunk(CompletedRead& read);
   // `on_readable` runs with the mutex.
   std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
   void NotifyChange();
@@ -150,7 +146,7 @@ class PartitionInput {
   Duration last_refresh_time_{};
   std::optional<Duration> caught_up_time_;
   std::optional<int64_t> first_end_offset_;
-  std::vector<EndOffset> end_offsets_;  // Ascending, from the end of the last chunk.
+  EndOffsetHistory end_offsets_;  // As of each read.
 
   std::optional<TimedWatermark> unconfirmed_advance_;
   std::optional<AmbiguousBacklogDetector> backlog_detector_;

@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "connectors/end_offset_history.h"
 #include "connectors/kafka/client/kafka_client.h"
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/batch_cursor.h"
@@ -65,6 +66,8 @@ struct Subscription {
   std::optional<Clock::time_point> mismatch_start_time;  // Since then, no lookup has had the topic id and that epoch.
   size_t extra_quota_bytes = 0;                          // Of the PrefetchBudget.
   bool affects_idleness = false;
+  bool needs_readable_times = false;
+  EndOffsetHistory readable_end_offsets;
   uint64_t assignment_count = 0;               // A response to an earlier assignment is discarded.
   ReadStatus last_status = ReadStatus::kData;  // With any other, the reader awaits a signal.
   bool was_at_open_transaction = false;        // At the last read.
@@ -143,6 +146,7 @@ class FetchSession final : public SourceSession {
     subscription->leader_epoch = position.previous_epoch;
     subscription->state.SetStopsAtMissingOffsets(!options_.skips.allows_offset_gaps());
     subscription->affects_idleness = read_position.affects_idleness;
+    subscription->needs_readable_times = read_position.needs_readable_times;
     subscription->state.availability().SetPreviousLeaderEpoch(
         std::max({read_position.leader_epoch, position.previous_epoch, partition->start_leader_epoch}));
     const std::scoped_lock lock(mutex_);
@@ -233,6 +237,8 @@ class FetchSession final : public SourceSession {
       const bool needed_immediate_fetch = session_.NeedsImmediateFetch(subscription_);
       subscription_->state.Release(byte_count - cursor_.buffered_byte_count());
       result.unread_record_count = subscription_->state.CountUnreadRecords(cursor_.offset());
+      if (const std::optional<Duration> time = subscription_->readable_end_offsets.FindReadableTime(cursor_.offset()))
+        result.min_readable_age = Clock::now().time_since_epoch() - *time;
       Broker* broker = subscription_->broker;
       if (broker != nullptr && !needed_immediate_fetch && session_.NeedsImmediateFetch(subscription_))
         broker->wakeup.notify_one();
@@ -309,9 +315,10 @@ class FetchSession final : public SourceSession {
            (subscription->broker == nullptr || Clock::now() < subscription->leader_expiry_time);
   }
 
-  // Whether the reader's buffer is full, and its idleness depends on the outages that occur meanwhile.
+  // Whether the reader's buffer is full, and it needs the outages or the end offsets of that time.
   bool NeedsStatus(const SubscriptionPtr& subscription) const {
-    return subscription->affects_idleness && subscription->state.CanFetch(SIZE_MAX) &&
+    return (subscription->affects_idleness || subscription->needs_readable_times) &&
+           subscription->state.CanFetch(SIZE_MAX) &&
            !subscription->state.CanFetch(budget_.GetReaderBudget(subscription->extra_quota_bytes));
   }
 
@@ -496,6 +503,11 @@ class FetchSession final : public SourceSession {
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
       RecordStall(*subscription, start_time, end_time);
+      if (fetched.error == KafkaError::kNone) {
+        subscription->readable_end_offsets.RecordEndOffset(
+            options_.reads_committed ? fetched.last_stable_offset : fetched.high_watermark,
+            end_time.time_since_epoch());
+      }
       if (fetch->second.log_end_offset) subscription->state.SetLogEndOffset(fetch->second.log_end_offset);
       UpdateSubscription(subscription, [&] {
         if (fetch->second.is_status_only) return subscription->state.AcceptStatusResponse(fetched, start_time);
