@@ -108,6 +108,12 @@ void RecordStall(Subscription& subscription, Clock::time_point start_time, Clock
   if (end_time - start_time >= kMinOutageDuration) subscription.state.RecordUnreadableTime(end_time);
 }
 
+// While the brokers' metadata differs, one of them may well serve the partition, so these errors prove no outage.
+bool ContradictsLookup(KafkaError error) {
+  // NOT_LEADER_OR_FOLLOWER, FENCED_LEADER_EPOCH and UNKNOWN_LEADER_EPOCH.
+  return error == KafkaError{6} || error == KafkaError{74} || error == KafkaError{75};
+}
+
 class FetchSession final : public SourceSession {
  public:
   FetchSession(std::shared_ptr<ConnectionContext> context, ConsumeOptions options, size_t max_buffered_bytes,
@@ -503,6 +509,7 @@ class FetchSession final : public SourceSession {
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
       RecordStall(*subscription, start_time, end_time);
+      if (ContradictsLookup(fetched.error)) subscription->leader_lookup_time = {};
       if (fetched.error == KafkaError::kNone) {
         subscription->readable_end_offsets.RecordEndOffset(
             options_.reads_committed ? fetched.last_stable_offset : fetched.high_watermark,
