@@ -104,6 +104,7 @@ ProduceFailure SendBatches(KafkaClient& client, const std::string& transactional
     requests[batch.topic->GetLeader(batch.partition).address][batch.topic->name][batch.partition] = &batch;
   }
   std::vector<std::future<ProduceResult>> results;
+  results.reserve(requests.size());
   for (auto& [leader, topics] : requests) {
     // The calling thread sends the first request.
     results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async, SendRequest,
