@@ -449,16 +449,22 @@ class FetchSession final : public SourceSession {
     lock.unlock();
     std::vector<FetchedPartition> response;
     std::exception_ptr error;
+    Clock::time_point fetch_start_time;
     try {
       RequestLogEndOffsets(connection, request, fetches);
+      fetch_start_time = Clock::now();
       response = connection.FetchPartitions(request, options_.reads_committed, max_response_bytes);
     } catch (...) {
       error = std::current_exception();
     }
+    const Clock::time_point end_time = Clock::now();
     lock.lock();
     std::erase_if(fetches, [](const auto& entry) {
       return entry.second.assignment_count != entry.second.subscription->assignment_count;
     });
+    for (const auto& [key, fetch] : fetches) {
+      if (!error) RecordStall(*fetch.subscription, fetch_start_time, end_time);
+    }
     const bool has_progress = DistributeResponse(broker, fetches, std::move(response), start_time);
     std::vector<SubscriptionPtr> subscriptions;
     for (const auto& [key, fetch] : fetches) {
@@ -508,7 +514,6 @@ class FetchSession final : public SourceSession {
       const auto fetch = fetches.find({fetched.topic_id, fetched.partition});
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
-      RecordStall(*subscription, start_time, end_time);
       if (ContradictsLookup(fetched.error)) subscription->leader_lookup_time = {};
       if (fetched.error == KafkaError::kNone) {
         subscription->readable_end_offsets.RecordEndOffset(
