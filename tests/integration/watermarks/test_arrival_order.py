@@ -177,6 +177,20 @@ def test_a_job_reports_a_straggler_whose_arrival_time_a_backlog_lacks(kafka, dri
     assert run_until_window(tmp_path, format_job(topic), "totals", 10).count(expected_message) == 1
 
 
+def test_records_that_arrive_while_the_buffer_is_full_are_no_backlog(kafka, driver, tmp_path):
+    """The first step waits about 10 s for the quiet partition 0, and the straggler is read only after that."""
+    topic = EventTopic(kafka, driver, partition_count=2)
+    sql = format_job(topic, STRICT_BACKLOG | {"scan.order.max-append-delay": "5 s"})
+    (tmp_path / "job.sql").write_text("SET 'pipeline.auto-watermark-interval' = '5 s';\n" + sql)
+    with ObservedJob(tmp_path, "--batch-size", 1) as job:
+        job.wait_for_checkpoints(2)
+        for seconds in ([20, 21], [22, 23], [24, 25], [26, 27], [28, 5]):
+            topic.produce_seconds(seconds, 1)
+            time.sleep(0.4)  # Each pair is a chunk of its own.
+        job.wait_for_status(lambda status: status["input_events"] == 10, "10 input events")
+        job.stop()
+
+
 def test_delayed_records_take_effect_together_in_a_backlog_with_append_times(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
     driver.change_topic_settings(topic.name, {"message.timestamp.type": "LogAppendTime"})
