@@ -14,7 +14,7 @@ fixed windows waited 8 to 11 s in the median, although snapshot, store and trans
 | When the firing has ended | Short epochs until a report says so | Not built: several more epochs for each checkpoint. |
 | | A node holds its report until it has finished the boundary's epoch | **Chosen.** A node otherwise reports just after the plan, so its flags are an epoch old. |
 | The average interval | Admit a boundary within half an interval of the timer | Rejected on paper: at one phase, jitter would miss every second boundary. |
-| | A token bucket of two intervals | **Chosen** |
+| | A token bucket of two intervals | Built, and [removed](#the-timer-waited-too-long) |
 
 The bucket's first version had no hysteresis. Once a recovery's checkpoints had emptied it, the timer took the token of each refused boundary, so it stayed
 empty, and jitter refused up to 35 of 1,000 boundaries in the unit test. With hysteresis it still refused 7, so requested checkpoints now take no token.
@@ -41,6 +41,29 @@ The timer's figures depend on its phase. The checkpoint rates were equal within 
 
 The target of 2 s is missed. The watermark is itself 1.8 s old when its marker appears: 1 s of append delay, a tick, a fetch and three epochs. The tail is
 probably the sparse partitions, each of whose records holds the watermark for another idle timeout; an earlier run without them had a p99 of 0.7 s.
+
+## The timer waited too long
+
+The main job's p99 commit delay rose from 13.8 to 16.0 s (three runs each at 2 million events per second), and a checkpoint followed a broker's kill after 13.0 s.
+To keep the average rate, the timer waited 1.5 intervals for a late boundary, and with it every result that had already fired. Only a pure timer has both a maximum and an average of one interval.
+
+The timer now waits 300 ms, and the token bucket is gone. A late boundary costs a second checkpoint: at most 1.5 per interval with the unit test's jitter of 3 s. One checked run on an idle
+32-core AMD EPYC then had a p99 of 12.8 s and an hourly flush of 2.6 s. With checkpoints every second, one unchecked run had 4.6 s.
+
+## Steps waited twice
+
+Those runs logged the warning about a backlog with `CreateTime`. While a step waits for a quiet partition, the busy ones fill the buffer and are never read to their end.
+The first fix exempted records that the log had within the append delay. The warning remained, because only reads sampled the end offsets, and nothing was read during the wait.
+So the records of that second seemed to have just arrived, and steps waited for the append delay again. The fetch session now dates each end offset, also while its buffer is full.
+
+`test_records_that_arrive_while_the_buffer_is_full_are_no_backlog` fails without that. Its effect on the delay is not measured: in both runs of the main job with it, the machine was
+so loaded that the producer was 1.6 and 20 s late. They had a p99 of 4.8 and 28 s, against 3.7 and 13.6 s without it at a lower load, and logged the warning.
+
+## What still exceeds the targets
+
+A session that closes just after a checkpoint waits for the interval, the append delay of 1 s and the epochs, so a p99 of 11 s needs a shorter interval or `pass`.
+By the code, an idle partition becomes active at the open step as soon as its record is read, about 1.3 s before that record's own step, and holds the watermark until the record has taken effect.
+A window that closes just before then waits about 3.3 s. Activating the partition at its record's step, as Flink does, would remove that. It was not built, because it changes which records are late.
 
 ## Not built
 

@@ -305,4 +305,45 @@ responds. `precedes_outage` takes each such sample for an outage. Two correction
 `test_promises_hold_when_the_leader_is_killed` failed in 1 of 3 runs, at a load of over 200, in `overrides` and not in `store_size` as was suspected. A record's clock was raised by 1,024 ms.
 The samples failed for 28 s of that run, while appends continued. `ReadDelayTimer` fits that raise if a fetch took 1 s, but the record cannot confirm it. This failure is not fixed.
 
-Next: keep one request in flight for each broker, record the intervals without a response and both bounds of the time at which a record became readable, and plant raises in a new record.
+### The 22 reports of seed 900243311
+
+Each was compared with the raw samples. None is a false override.
+
+| Raised clocks | Evidence |
+|---|---|
+| 3 | The record lay above the high watermark until at most 240 ms before the step. |
+| 18 | No response showed the record from its append until at most 96 ms before the step, 1.2 to 1.5 s later. That sampler shared one client among the brokers, so this evidence is weaker. |
+| 1 | The record was readable for 76 ms, less than a fetch interval, before its leader stopped. |
+
+## Outages that both sides can prove
+
+The node and the recorder each estimated the end of an outage, the first from above and the second from below. Both now use the last time at which they found the record unreadable.
+
+| Change | Reason |
+|---|---|
+| The recorder asks each broker for all partitions on a socket of its own, every 40 ms, with one request in flight. | No metadata, other broker or earlier request delays a sample. |
+| An outage ends at the start of the last read that timed out. | A pause of the recorder cannot extend it. |
+| A raise needs one outage that kept the record unreadable for over 800 ms, and lies at most a tick after it. | The former rule allowed 4.2 s after any failed sample. Consecutive slow responses do not add up. |
+| A node raises a clock to `ReadResult::readable_age` before its read. | Its own backoff and scheduling were part of the override. |
+
+Considering every pause near the record, which was rejected above, is no longer needed: outages do not depend on pauses.
+
+These are all the runs of 420 s since. Each had the setup above, and equal rows. The load averages are of 32 cores.
+
+| Seed | Load | Faults | `overrides` | `recovery_time` | `input_rate` | What followed |
+|---|---|---|---|---|---|---|
+| 337688730 | 129 to 172 | 14 | 8 of 829 | 4, up to 20.9 s | 5.8 s | Changes 1 and 2 |
+| 465734706 | 94 to 209 | 14 | 10 of 699 | 16.1 s after a join | 7.4 s | Change 3 |
+| 115419459 | 25 to 178 | 14 | 20 of 764 | 3, with 29.8 s between two commits | 11.7 s | Change 4 |
+
+1. The 8 records were appended 506 to 813 ms before an outage of 1.3 to 3.3 s, while their broker replicated and responded slowly. A node's 500 ms to fetch a record now count from when the recorder
+   could first have it. **This accepts more than before**, and followed a failed run.
+2. The recorder made one request for each completeness marker, 40 per checkpoint, and received no row meanwhile. It now makes one for each poll.
+3. At an election of preferred leaders, nodes got `FENCED_LEADER_EPOCH` and `UNKNOWN_LEADER_EPOCH`, and raised clocks by 1.0 to 1.4 s. The recorder, which sends no epoch, saw no outage.
+   The check was right: a node no longer takes such a response for evidence. No test reproduces this.
+4. Twenty records awaited replication for 1 s, and then two responses took 0.2 and 0.6 s. The node added up its two requests of one fetch, which the check does not. It now counts only a single request. No test reproduces this either.
+
+Of 226,916 raises planted in the third record, the check accepts 20. They belong to 5 records that were appended 0.8 to 1.1 s before an outage of over 4 s, and first reported less than 500 ms before it, so change 1 admits them.
+
+The 13.2 s after a broker's kill in seed 900243311 were the checkpoint timer's; see [aligned checkpoints](aligned-checkpoints.md). In the first three runs, checkpoints were saved within 10.3 s of every fault,
+and the rest was publishing to overloaded brokers.
