@@ -463,7 +463,9 @@ class FetchSession final : public SourceSession {
       return entry.second.assignment_count != entry.second.subscription->assignment_count;
     });
     for (const auto& [key, fetch] : fetches) {
-      if (!error) RecordStall(*fetch.subscription, fetch_start_time, end_time);
+      if (error) break;
+      RecordStall(*fetch.subscription, start_time, fetch_start_time);
+      RecordStall(*fetch.subscription, fetch_start_time, end_time);
     }
     const bool has_progress = DistributeResponse(broker, fetches, std::move(response), start_time);
     std::vector<SubscriptionPtr> subscriptions;
