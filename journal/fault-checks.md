@@ -335,6 +335,7 @@ These are all the runs of 420 s since. Each had the setup above, and equal rows.
 | 337688730 | 129 to 172 | 14 | 8 of 829 | 4, up to 20.9 s | 5.8 s | Changes 1 and 2 |
 | 465734706 | 94 to 209 | 14 | 10 of 699 | 16.1 s after a join | 7.4 s | Change 3 |
 | 115419459 | 25 to 178 | 14 | 20 of 764 | 3, with 29.8 s between two commits | 11.7 s | Change 4 |
+| 811504769 | 25 to 123, mostly about 30 | 15 | 0 of 276 | Passed: at most 10.0 s | Passed | Every check passed. Change 5 |
 
 1. The 8 records were appended 506 to 813 ms before an outage of 1.3 to 3.3 s, while their broker replicated and responded slowly. A node's 500 ms to fetch a record now count from when the recorder
    could first have it. **This accepts more than before**, and followed a failed run.
@@ -342,6 +343,9 @@ These are all the runs of 420 s since. Each had the setup above, and equal rows.
 3. At an election of preferred leaders, nodes got `FENCED_LEADER_EPOCH` and `UNKNOWN_LEADER_EPOCH`, and raised clocks by 1.0 to 1.4 s. The recorder, which sends no epoch, saw no outage.
    The check was right: a node no longer takes such a response for evidence. No test reproduces this.
 4. Twenty records awaited replication for 1 s, and then two responses took 0.2 and 0.6 s. The node added up its two requests of one fetch, which the check does not. It now counts only a single request. No test reproduces this either.
+5. Change 4 at first ignored a stall in the request for log end offsets, which is probably why `test_a_record_for_a_paused_broker_makes_no_other_record_late` failed. Either request now counts. No fault run has followed.
+
+The last run also had the lowest load, so it does not show that change 4 made the difference.
 
 Of 226,916 raises planted in the third record, the check accepts 20. They belong to 5 records that were appended 0.8 to 1.1 s before an outage of over 4 s, and first reported less than 500 ms before it, so change 1 admits them.
 
