@@ -93,3 +93,13 @@ That queue raises a cluster's rate on a backlog, so it stays. Two other holders 
 
 It did not recur. Nine runs of each binary on that machine, with seed 77123, had medians of 0.659 CPU-s per million events (0.624 to 0.727) for `9865044f` and
 0.654 (0.567 to 0.688) for the release. A run takes 3 CPU-s, so three of them cannot resolve 13%.
+
+## After these changes
+
+The Kafka job again, with seed 931549 and one producer binary for both commits, on an idle EPYC of family 25. Every run passed its check. The new commit has
+the changes of [distance-to-the-probe.md](distance-to-the-probe.md), and all others since `da7a31a4`.
+
+| Commit | CPU-s per million events | Peak RSS, MB | `vcpu_wait_s` |
+|---|---|---|---|
+| `6c3857f0` | 1.207, 0.948, 0.992 | 2,059, 1,947, 2,092 | 8.0, 0.2, 2.9 |
+| `015a8747` | 0.992, 0.895, 0.899 | 1,859, 2,035, 1,939 | 3.6, 3.2, 5.8 |
