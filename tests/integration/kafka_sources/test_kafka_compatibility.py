@@ -145,7 +145,7 @@ def test_upsert_sink_is_keyed_by_its_primary_key(kafka, driver, tmp_path):
     sink_columns = "id INT, window_end TIMESTAMP(3), n BIGINT, PRIMARY KEY ({}) NOT ENFORCED"
     query = """SELECT id, window_end, COUNT(*) FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)
         GROUP BY id, window_start, window_end"""
-    write_job(tmp_path, source, sink, columns, sink_columns.format("id"), query)
+    write_job(tmp_path, source, sink, columns, sink_columns.format("n"), query)
     assert "must contain the window_start" in run_job(tmp_path, REFUSED_STATUS).stderr
     run_job(write_job(tmp_path, source, sink, columns, sink_columns.format("window_end, id"), query))
     (message,) = driver.consume(output_topic)
