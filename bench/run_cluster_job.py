@@ -20,7 +20,7 @@ from run_kafka_job import add_stream_arguments, build_stream, create_topics, sta
 
 STARTUP_SECONDS = 8
 DRAIN_SECONDS = 25
-# The first placement weighs partitions by their unread records, as in a topic that is already in use.
+# The first placement weighs partitions by their records, as in a topic that is already in use.
 SUBMIT_DELAY_SECONDS = 3
 JOB_NAME = "vireo"
 

@@ -10,3 +10,4 @@ Each cluster was started for one question that processes on one machine had left
 4. On 48 machines of 4 cores, does the direct exchange beat the grid, and what limits it? Bytes are nearly free on one machine, and 32 cores cannot produce the rate that saturates the ring.
 5. Do 24 machines of 4 cores follow 20 million events per second from real brokers? With its brokers and producers, that needs far more than 32 cores.
 6. That run was limited by one node with 1.4 times the input, and its output could not be checked. Do 24 machines follow 20 million if the partitions are placed by their rates?
+7. Do 90 one-core nodes follow the rate for each machine that the target on 1,000 needs, through pauses, packet loss and the loss of power? Neither of the last two can be caused on the development machine.

@@ -246,10 +246,19 @@ std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(
     if (!inherited_starts) ResetInvalidOffsets(client, topic, start_offsets);
     const std::vector<int64_t> stop_offsets = stop_ ? ResolveOffsets(client, topic, *stop_, /*is_start=*/false)
                                                     : std::vector(start_offsets.size(), KafkaPartition::kNoStopOffset);
+    // Inherited starts need no partition leader, so their weights stay equal.
+    std::vector<int64_t> record_counts(start_offsets.size(), 1);
+    if (stop_) {
+      std::ranges::transform(stop_offsets, start_offsets, record_counts.begin(), std::minus());
+    } else if (!inherited_starts) {
+      std::ranges::transform(ListOffsets(client, topic, kLatestTimestamp),
+                             ListOffsets(client, topic, kEarliestTimestamp), record_counts.begin(), std::minus());
+    }
     for (int32_t index = 0; index < std::ssize(topic.leaders); ++index) {
       KafkaPartition partition{topic.name, topic.id, index, start_offsets[index], stop_offsets[index]};
       if (partition.start_offset > 0) partition.start_leader_epoch = topic.leaders[index].epoch;
-      partitions.push_back(partition.ToInfo());
+      partitions.emplace_back(partition.ToInfo()).weight =
+          static_cast<double>(std::max<int64_t>(record_counts[index], 0));
     }
   }
   return partitions;
