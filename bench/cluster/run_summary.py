@@ -59,6 +59,11 @@ class ClusterRun:
         self._logs = select_records(sorted(itertools.chain(*self._nodes), key=lambda record: record["time"]), "log")
         self._attempt_times = [record["time"] for record in self._logs if "starting attempt" in record["text"]]
         self._start = self._stream["start_at"] or self._attempt_times[0]
+        if not self._stream["start_at"] and not self._stream["backlog"]:
+            # The generator's clock starts during the submission, so lags and delays are upper bounds.
+            self._start = [status for status in select_records(job, "status", (0, self._start)) if not status["state"]][
+                -1
+            ]["time"]
         # The first status after each checkpoint that has new input.
         self._commits = [next(group) for _, group in itertools.groupby(self._statuses, itemgetter("input_events"))]
         self._checkpoints = [

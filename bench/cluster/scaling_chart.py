@@ -51,5 +51,5 @@ def draw_chart(runs: list[Record]) -> str:
     for index, (title, get_value) in enumerate(FIGURES.items()):
         row, column = divmod(index, COLUMN_COUNT)
         elements.append(f'<g transform="translate({column * PANEL_WIDTH} {row * PANEL_HEIGHT})">')
-        elements += [*draw_panel(title, {run["nodes"]: get_value(run["all_attempts"]) for run in runs}), "</g>"]
+        elements += [*draw_panel(title, {run["nodes"]: get_value(run["first_attempt"]) for run in runs}), "</g>"]
     return "\n".join([*elements, "</svg>"])
