@@ -12,8 +12,8 @@ namespace lockstep {
 // Returns a function that calls `read_options` with the current content of each ${file:PATH} in the table's options, or
 // nullptr if they have none. That function is thread-safe, blocks, and throws AuthenticationError.
 template <typename ReadOptions>
-std::function<std::invoke_result_t<ReadOptions, OptionReader&>()> CreateSecretReloader(const TableDefinition& table,
-                                                                                       ReadOptions read_options) {
+std::function<std::invoke_result_t<ReadOptions, OptionReader&>()> CreateSecretReloader(
+    const TableDefinition& table, const ReadOptions& read_options) {
   const auto reads_file = [](const auto& entry) {
     return entry.second.unexpanded_value.find("${file:") != std::string::npos;
   };
