@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "common/authentication_error.h"
 #include "formats/avro/avro_schema.h"
 #include "formats/source_fixture.h"
 
@@ -139,7 +140,7 @@ TEST_F(AvroTest, RegistersAndFetchesSchemas) {
   EXPECT_THAT(decoded.malformed_records.at(0).reason, testing::HasSubstr("no schema with id 9"));
   EXPECT_THAT(Decode(*format, {"{}"}).malformed_records.at(0).reason, testing::HasSubstr("magic byte"));
   EXPECT_ERROR(Decode(*format, {std::string("\0\0\0\x01\xf7x", 6)}), TransientError, "HTTP status 503");
-  EXPECT_ERROR(Decode(*server.CreateFormat(schema_, "user:wrong"), messages), JobError, "HTTP status 401");
+  EXPECT_ERROR(Decode(*server.CreateFormat(schema_, "user:wrong"), messages), AuthenticationError, "HTTP status 401");
   EXPECT_ERROR(EncodePayloads(*format->CreateEncoder(), Decode(*format, messages).rows), JobError, "HTTP status 409");
 }
 
