@@ -28,6 +28,7 @@
 #include "job_change/former_versions.h"
 #include "job_change/query_change.h"
 #include "plan/connector_traits.h"
+#include "plan/state_ttl.h"
 #include "plan/updating_results.h"
 #include "reference/driver/reference_engine.h"
 
@@ -58,6 +59,12 @@ struct SinkRows {
 // A stop that times out leaves output unpublished.
 bool IsFullyPublished(const StoredJob& job) {
   return job.record.is_drained() || job.record.state() == proto::JobRecord::FINISHED;
+}
+
+// With a TTL, an updating operator buffers the rows of a union to order them. A checkpoint does not wait for that
+// buffer to drain, but a stop does.
+bool CanSaveUnappliedRows(const Query& query) {
+  return GetStateTtl(SkipCalcs(*query.root)) != 0 && CollectScans(*query.root).size() > 1;
 }
 
 // The attributes have no line feed, so the last one separates them from the payload.
@@ -580,8 +587,9 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
           (UpdatesWithEachRecord(query) && std::ranges::none_of(ListScannedTables(*query.root), is_ambiguous));
       reference.complete_watermarks[query_index] =
           has_all_rows && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
-      reference.saved_watermarks[query_index] =
-          has_all_rows && is_same_checkpoint ? kMaxWatermark : GetSavedWatermark(earlier_job.manifest, query_index);
+      reference.saved_watermarks[query_index] = has_all_rows && is_same_checkpoint && !CanSaveUnappliedRows(query)
+                                                    ? kMaxWatermark
+                                                    : GetSavedWatermark(earlier_job.manifest, query_index);
       if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
     if (job.manifest.checkpoint_id() == 0) continue;

@@ -2,6 +2,7 @@
 
 import json
 import random
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -164,3 +165,25 @@ def test_an_edit_cannot_leave_a_table_incomplete(tmp_path, kafka, driver, bids):
         job.stop()
     for options in ([], ["--sample", 3]):
         run_lockstep(tmp_path, "verify", "job.sql", *options)
+
+
+def test_verify_accepts_a_checkpoint_with_buffered_rows_of_a_union(tmp_path, kafka, driver, database):
+    """The memory limit makes the operator release fewer rows in an epoch than it receives."""
+    topic = create_topic(driver)
+    start_ms = int(time.time() * 1000) - 600_000
+    messages = [Message(json.dumps({"k": index % 3000}), timestamp=start_ms + 5 * index) for index in range(60_000)]
+    driver.produce(topic, messages)
+    database.execute_sql("CREATE TABLE totals (k int PRIMARY KEY, n bigint)")
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE bids (k INT, ts TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', WATERMARK FOR ts AS ts)
+        WITH ({format_options(get_table_options(kafka, topic))});
+        CREATE TABLE totals (k INT, n BIGINT, PRIMARY KEY (k) NOT ENFORCED)
+        WITH ({format_options(database.get_table_options("totals"))});
+        INSERT INTO totals SELECT /*+ STATE_TTL('u' = '1 d') */ k, COUNT(*)
+        FROM (SELECT k FROM bids UNION ALL SELECT k + 1 FROM bids) u GROUP BY k;""")
+    for is_stopped in (False, False, False, True):
+        with RunningJob(tmp_path, "--memory-limit", "16KiB", "--batch-size", 20) as job:
+            job.wait_for_checkpoints(2)
+            if is_stopped:
+                job.stop()
+        run_lockstep(tmp_path, "verify", "job.sql")
