@@ -27,3 +27,20 @@ A timeline has only its root's clock, and a regular join's rows have no rank. So
 - The oracle stamped rows before the first watermark with the least integer. Its clock now counts from the first finite watermark, as the contract says.
 - 3 of 81 simulated jobs had rows that were "due" behind their marker. The reference fires a leading input's windows by that input's own watermark, and the engine by the cut. The marker's promise held, and
   the definition of a due row was too wide. A regular join's row now counts as due only once the operators below it have been passed too. So `verify` of a running job requires fewer rows while one windowed input leads.
+
+## Forms that the fuzzer did not draw
+
+114 further queries were written, most against the two facts above, and the accepted ones were run on Flink and on both engines. The engines agreed in all. Flink differed in these, which are now refused, since the model of its optimizer is frozen:
+
+| Bug | Cause | Forms |
+|---|---|---|
+| 463 | Flink derives a unique key that can repeat | A window Top-N, whose key lacks the window (390 rows in Flink, 582 here). A lossy cast that Flink could apply implicitly, such as `CAST(TUMBLE_START(...) AS DATE)` (228 and 300) or a DECIMAL with a smaller scale. |
+| 464 | With a TTL, Flink keeps other columns | The first column of an unread side (939 and 3,193). All columns below `COUNT(*)` alone. The argument of an unused aggregate. No column of an unreachable CASE branch, or of a comparison with the other side's constant; only the fuzzer found that one, at seed 77310662. |
+
+Window table function aggregates, window deduplication, casts to `VARCHAR(n)`, and a view that two sinks share gave equal rows.
+`row_num <= 2 AND ABS(row_num) = 1` was the first rewrite for a window Top-1, but Flink plans it as an updating query.
+
+The refusals of bug 464 list forms, and so cannot be complete. Any difference in the stored columns shows only where rows are identical in the narrower set, so a side that keeps a unique column in both engines is safe.
+
+1,500 fuzz jobs from seed 77310000 had one other difference, at 77310846. The generator drew an outer interval join of a table with itself below the regular join. Flink's extra row is the one that results if a late record reaches
+the right input first, an order that Flink leaves open. That was computed from the input, and not confirmed by a run of the interval join alone.

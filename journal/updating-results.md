@@ -58,3 +58,10 @@ with a peak RSS of 86 to 98 MiB, against up to 841 MiB without a limit.
 ## Not built
 
 Deletions; a combiner before the exchange, so one busy key is limited to one thread; edits of an updating query, which could emit all keys again; `ORDER BY` processing time.
+
+## Bugs 465 and 466
+
+- **465.** Flink chose another operator for two forms of ROW_NUMBER. It removes a constant or repeated sort key, so `ORDER BY constant, ts DESC` keeps the last of equal times, and a Top-N the first.
+  And it finds a rank bound in `r <= n`, `r = n`, `r <= 2.0` and `r < 2 OR r = 2`, where Lockstep filtered an OVER count, which drops late rows. Both are refused.
+- **466.** `verify` reported missing rows for a killed job with a TTL over a `UNION ALL`, in both kills at a memory limit of 16 KiB and in neither without one. The tables were right. It assumed that a checkpoint
+  has applied all rows up to its cut, but a chain with several producers releases them within a row budget. It now requires only the rows up to the saved watermark there, and all of them after a stop.

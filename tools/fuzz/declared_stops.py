@@ -39,6 +39,7 @@ REASONS = {
     "NOT NULL DECIMAL that can overflow": "overflow in a join condition",
     "condition on a window bound is constant": "constant test of a window bound in an aggregate",
     "sessions with the same end": "join or ranking of sessions with equal ends",
+    "decides which columns a join": "constant in the condition of a join with a TTL",
 }
 
 

@@ -7,6 +7,7 @@
 #include "sql/planner/join_normalization.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/selectivity.h"
+#include "sql/planner/stream.h"
 #include "sql/relation/condition_normalization.h"
 #include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
@@ -272,6 +273,16 @@ bool ApplyRankBound(const Expression& conjunct, int rank_column, RankRelation& r
   return true;
 }
 
+// Whether a predicate in `value` has `column`, or a cast of it, as an operand.
+bool ComparesColumn(const ExpressionPtr& value, int column) {
+  return std::ranges::any_of(value->arguments, [&](const ExpressionPtr& argument) {
+    const Expression* operand = argument.get();
+    while (operand->function_name == "CAST") operand = operand->arguments.front().get();
+    return (value->type.kind == TypeKind::kBoolean && operand->column_index == column) ||
+           ComparesColumn(argument, column);
+  });
+}
+
 // Flink removes such an input from a union, as when a filter selects one input by a constant column.
 bool HasFalseFilter(const RelationPtr& relation) {
   const auto* filter = std::get_if<FilterRelation>(&relation->operation);
@@ -352,6 +363,12 @@ class FilterPusher {
     std::erase_if(conjuncts_, [&](const ExpressionPtr& conjunct) {
       return ApplyRankBound(*conjunct, relation_->column_count() - 1, rank, relation_->location);
     });
+    // Flink may find a bound in such a condition, and then runs a Top-N instead of an OVER aggregate.
+    const auto compares_rank = [&](const ExpressionPtr& conjunct) {
+      return ComparesColumn(conjunct, relation_->column_count() - 1);
+    };
+    if (rank.last_rank == RankRelation::kUnbounded && std::ranges::any_of(conjuncts_, compares_rank))
+      RefuseUnboundedRank(relation_->location);
     return MakeRelation(std::move(rank), {PushFilters(relation_->inputs[0])}, relation_->location);
   }
 

@@ -180,6 +180,8 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"CreateOperators", CreateRoots},
     {"ValidateSinkKey", SelectOrderedKeyColumns},
     {"ValidateRegularJoins", ValidateRoot<ValidateRegularJoins>},
+    {"RefuseUncertainColumnUses",
+     [](QueryState& state) { RefuseUncertainColumnUses(*state.relation, *state.query.root); }},
     {"RefuseMixedTimestampRanges", ValidateRoot<RefuseMixedTimestampRanges>},
     {"RefuseUndeclaredNulls",
      [](QueryState& state) { RefuseUndeclaredNulls(*state.query.root, state.input.cast_columns); }},

@@ -4,10 +4,7 @@ namespace lockstep {
 namespace {
 
 void ValidateRange(const RankRelation& rank, SqlLocation location) {
-  if (rank.last_rank == RankRelation::kUnbounded) {
-    throw PlanError(location,
-                    "ROW_NUMBER needs a constant upper bound; filter it in an outer query, as in WHERE row_num <= 10");
-  }
+  if (rank.last_rank == RankRelation::kUnbounded) RefuseUnboundedRank(location);
   if (rank.last_rank < rank.first_rank) throw PlanError(location, "no ROW_NUMBER satisfies the filter on it");
 }
 
@@ -16,6 +13,18 @@ void ValidateUpdatingRank(const RankRelation& rank, const PlannedStream& input, 
     throw PlanError(location,
                     "Flink's optimizer decides whether this ROW_NUMBER would update its results; partition it by "
                     "window_start and window_end, unchanged");
+  }
+  if (rank.last_rank != 1 || rank.order.size() == 1) return;
+  const Expressions values = ViewAsCalc(input.node).projections;
+  ExpressionSet variable_keys;
+  for (const RankKey& key : rank.order) {
+    if (!CollectColumns(*SubstituteColumns(key.expression, values, location)).empty())
+      variable_keys.FindOrAdd(key.expression);
+  }
+  if (variable_keys.size() == 1 && input.GetTraits(*variable_keys.expressions().front()).is_event_time) {
+    throw PlanError(location,
+                    "Flink's optimizer may remove a constant or repeated sort key, and then runs this ROW_NUMBER as a "
+                    "deduplication; sort by the event time alone");
   }
 }
 
@@ -62,6 +71,11 @@ Expressions RemoveBoundCasts(const Expressions& written_keys, const PlannedStrea
 }
 
 }  // namespace
+
+void RefuseUnboundedRank(SqlLocation location) {
+  throw PlanError(location,
+                  "ROW_NUMBER needs a constant upper bound; filter it in an outer query, as in WHERE row_num <= 10");
+}
 
 PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location) {
   if (CountsRowsByTime(rank, input)) return CreateRowCounter(rank, input, location);

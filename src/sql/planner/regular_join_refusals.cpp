@@ -1,47 +1,99 @@
 #include "sql/planner/regular_join_refusals.h"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 #include <set>
 
 #include "plan/connector_traits.h"
 #include "plan/node_kinds.h"
 #include "plan/order_sensitivity.h"
 #include "plan/state_ttl.h"
+#include "sql/planner/calc.h"
+#include "sql/planner/result_key.h"
+#include "sql/relation/constant_columns.h"
 
 namespace lockstep {
 namespace {
 
-// Refuses a key among the output `columns` of `node` that Flink takes for unique, although it can repeat.
-void RefuseRepeatingKeys(const LogicalNode& node, const std::set<int>& columns, SqlLocation location) {
-  const auto is_selected = [&](int column) { return columns.contains(column); };
-  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation)) {
-    const WindowSpec& window = aggregate->window.spec;
-    if (window.is_legacy && window.kind == WindowKind::kSession &&
-        is_selected(static_cast<int>(aggregate->key_columns.size() + aggregate->aggregates.size()))) {
-      throw PlanError(location,
-                      "two sessions of a key can have the same SESSION_START, and in Flink this join keeps only the "
-                      "later one; use the SESSION table function");
-    }
+// The columns of a node that reach a join, unchanged or cast. The value tells whether a cast can merge two values.
+using StoredColumns = std::map<int, bool>;
+
+// Flink follows a unique key through each cast that it could apply implicitly, also one that loses precision.
+void TraceStoredColumn(const Expression& value, bool is_lossy, StoredColumns& input_columns) {
+  if (IsColumn(value)) input_columns[value.column_index] |= is_lossy;
+  if (value.function_name != "CAST" && !FindMaterializedColumn(value)) return;
+  const Expression& argument = *value.arguments.front();
+  is_lossy |=
+      value.type.kind != TypeKind::kString && !value.type.IsInteger() && !IsInjectiveCast(argument.type, value.type);
+  TraceStoredColumn(argument, is_lossy, input_columns);
+}
+
+void RefuseLossyKey(const std::vector<int>& key, const StoredColumns& columns, SqlLocation location) {
+  if (!std::ranges::all_of(key, [&](int column) { return columns.contains(column); }) ||
+      std::ranges::none_of(key, [&](int column) { return columns.at(column); })) {
     return;
   }
-  const auto* deduplicate = std::get_if<DeduplicateNode>(&node.operation);
-  if (deduplicate != nullptr && GetStateTtl(node) != 0 && std::ranges::all_of(deduplicate->key_columns, is_selected)) {
+  throw PlanError(location,
+                  "a cast in an input of this join can merge values of a unique key, and Flink then keeps only the "
+                  "last row of each; cast after the join");
+}
+
+void RefuseRepeatingLegacyKeys(const LogicalNode& node, const WindowAggregateNode& aggregate,
+                               const StoredColumns& columns, SqlLocation location) {
+  const auto start_column = static_cast<int>(aggregate.key_columns.size() + aggregate.aggregates.size());
+  if (aggregate.window.spec.kind == WindowKind::kSession && columns.contains(start_column)) {
     throw PlanError(location,
-                    "a deduplication with a TTL can emit a key again, and in Flink this join then forgets the earlier "
-                    "row; give the deduplication a STATE_TTL hint of '0 s', or use an interval join");
+                    "two sessions of a key can have the same SESSION_START, and in Flink this join keeps only the "
+                    "later one; use the SESSION table function");
+  }
+  std::vector<int> key(aggregate.key_columns.size() + 1);
+  std::iota(key.begin(), key.end(), 0);
+  for (key.back() = start_column; key.back() < std::ssize(node.schema); ++key.back())
+    RefuseLossyKey(key, columns, location);
+}
+
+// Flink derives the unique key of a window Top-N as if it had no window.
+void RefuseRepeatingRanks(const LogicalNode& node, const WindowTopNNode& top, const StoredColumns& columns,
+                          SqlLocation location) {
+  const Expressions values = ViewAsCalc(node.inputs.front()).projections;
+  // Flink reuses a computed key where the select list repeats its expression.
+  const auto may_be_stored = [&](int column) { return columns.contains(column) || !IsColumn(*values[column]); };
+  const bool stores_rank = top.first_rank != top.last_rank && columns.contains(static_cast<int>(values.size()));
+  if ((top.last_rank != 1 && !stores_rank) || !std::ranges::all_of(top.key_columns, may_be_stored)) return;
+  throw PlanError(location,
+                  "in Flink this join keeps only the last window's row for each key and rank of a window Top-N; use a "
+                  "window join, or select a function of a key or of the rank, such as ABS, in a view of that input");
+}
+
+// Refuses a key among the output `columns` of `node` that Flink takes for unique, although it can repeat.
+void RefuseRepeatingKeys(const LogicalNode& node, const StoredColumns& columns, SqlLocation location) {
+  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation)) {
+    if (aggregate->window.spec.is_legacy) RefuseRepeatingLegacyKeys(node, *aggregate, columns, location);
+    return;
+  }
+  if (const auto* top = std::get_if<WindowTopNNode>(&node.operation))
+    RefuseRepeatingRanks(node, *top, columns, location);
+  if (const auto* deduplicate = std::get_if<DeduplicateNode>(&node.operation)) {
+    RefuseLossyKey(deduplicate->key_columns, columns, location);
+    if (GetStateTtl(node) != 0 &&
+        std::ranges::all_of(deduplicate->key_columns, [&](int column) { return columns.contains(column); })) {
+      throw PlanError(location,
+                      "a deduplication with a TTL can emit a key again, and in Flink this join then forgets the "
+                      "earlier row; give the deduplication a STATE_TTL hint of '0 s', or use an interval join");
+    }
   }
   if (HasOperation<UnionNode>(node)) return;
   const auto* calc = std::get_if<CalcNode>(&node.operation);
   int offset = 0;
   for (const LogicalNodePtr& input : node.inputs) {
-    std::set<int> input_columns;
-    for (const int column : columns) {
-      const int input_column = calc != nullptr ? calc->projections[column]->column_index : column - offset;
-      if (input_column >= 0 && input_column < std::ssize(input->schema)) input_columns.insert(input_column);
-      // Flink follows a key through some casts.
-      if (calc != nullptr && calc->projections[column]->function_name == "CAST")
-        std::ranges::copy(CollectColumns(*calc->projections[column]),
-                          std::inserter(input_columns, input_columns.end()));
+    StoredColumns input_columns;
+    for (const auto& [column, is_lossy] : columns) {
+      if (calc != nullptr) {
+        TraceStoredColumn(*calc->projections[column], is_lossy, input_columns);
+      } else if (column >= offset && column - offset < std::ssize(input->schema)) {
+        input_columns[column - offset] = is_lossy;
+      }
     }
     RefuseRepeatingKeys(*input, input_columns, location);
     offset += static_cast<int>(input->schema.size());
@@ -51,6 +103,11 @@ void RefuseRepeatingKeys(const LogicalNode& node, const std::set<int>& columns, 
 // An identical row renews a stored one, so the result depends on the columns that Flink's optimizer leaves in the
 // state.
 void RefuseUncertainColumns(const LogicalNode& node, const RegularJoinNode& join, size_t side) {
+  if (node.inputs[side]->schema.empty()) {
+    throw PlanError(node.location,
+                    "the query reads no column of an input with a TTL, so Flink's optimizer decides which of its rows "
+                    "renew each other; select a column of that input");
+  }
   for (const Field& field : node.inputs[side]->schema) {
     if (field.type.fields.empty()) continue;
     throw PlanError(node.location,
@@ -76,7 +133,110 @@ void RefuseOrderSensitiveConsumer(const LogicalNode& node) {
                   reason, kMaxExactSumPrecision);
 }
 
+// Whether the plan has a regular join with a TTL at `location`.
+bool HasTtlJoinAt(const LogicalNode& node, SqlLocation location) {
+  return (HasOperation<RegularJoinNode>(node) && GetStateTtl(node) != 0 && node.location.line == location.line &&
+          node.location.column == location.column) ||
+         std::ranges::any_of(node.inputs, [&](const LogicalNodePtr& input) { return HasTtlJoinAt(*input, location); });
+}
+
+// Adds the columns that `conjuncts` equate with a constant, also under a cast.
+void InsertEquatedColumns(const Expressions& conjuncts, std::set<int>& constant_columns) {
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    for (size_t index = 0; conjunct->function_name == "=" && index < 2; ++index) {
+      const Expression* operand = conjunct->arguments[index].get();
+      if (operand->function_name == "CAST") operand = operand->arguments.front().get();
+      if (IsColumn(*operand) && IsConstantExpression(*conjunct->arguments[1 - index], constant_columns))
+        constant_columns.insert(operand->column_index);
+    }
+  }
+}
+
+// Returns the input columns of `relation` that Flink may replace with a literal. FindPossiblyConstantColumns would omit
+// the strings of select lists, and include x for MOD(x, 2) = 0.
+std::set<int> FindConstantInputs(const Relation& relation) {
+  std::set<int> columns;
+  int offset = 0;
+  for (const RelationPtr& input : relation.inputs) {
+    std::set<int> outputs;
+    if (const auto* project = std::get_if<ProjectRelation>(&input->operation)) {
+      const std::set<int> arguments = FindConstantInputs(*input);
+      for (int column = 0; column < input->column_count(); ++column) {
+        if (IsConstantExpression(*project->expressions[column], arguments)) outputs.insert(column);
+      }
+    } else if (const auto* filter = std::get_if<FilterRelation>(&input->operation)) {
+      outputs = FindConstantInputs(*input);
+      InsertEquatedColumns(filter->conjuncts, outputs);
+    } else if (!std::holds_alternative<AggregateRelation>(input->operation) &&
+               !std::holds_alternative<UnionRelation>(input->operation)) {
+      outputs = FindConstantInputs(*input);
+    }
+    for (const int column : outputs) {
+      if (column < input->column_count()) columns.insert(column + offset);
+    }
+    offset += input->column_count();
+  }
+  return columns;
+}
+
+// Whether a constant operand can make a part of `value` unreachable that reads a column.
+bool HasRemovableBranch(const Expression& value, const std::set<int>& constant_columns) {
+  const std::string& name = value.function_name;
+  for (size_t index = 0; index < value.arguments.size(); ++index) {
+    const Expression& argument = *value.arguments[index];
+    const bool is_last = index + 1 == value.arguments.size();
+    const bool selects_branch = name == "AND" || name == "OR" || (name == "IF" && index == 0) ||
+                                (!is_last && (name == "COALESCE" || (name == "CASE" && index % 2 == 0)));
+    if ((selects_branch && IsConstantExpression(argument, constant_columns) &&
+         !IsConstantExpression(value, constant_columns)) ||
+        HasRemovableBranch(argument, constant_columns)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Whether constant columns can turn a join's `conjunct` into a filter of one input. An equated column has one value.
+bool MayBecomeInputFilter(const ExpressionPtr& conjunct, const std::set<int>& constant_columns) {
+  if (conjunct->function_name == "=" && IsColumn(*conjunct->arguments[0]) && IsColumn(*conjunct->arguments[1]))
+    return false;
+  return !IsConstantExpression(*conjunct, constant_columns) &&
+         std::ranges::any_of(CollectColumns(*conjunct), [&](int column) { return constant_columns.contains(column); });
+}
+
+// Returns whether `relation` contains a regular join with a TTL.
+bool ValidateColumnUses(const Relation& relation, const LogicalNode& root) {
+  const bool is_join = std::holds_alternative<JoinRelation>(relation.operation);
+  bool has_ttl_join = is_join && HasTtlJoinAt(root, relation.location);
+  for (const RelationPtr& input : relation.inputs) has_ttl_join |= ValidateColumnUses(*input, root);
+  if (!has_ttl_join) return false;
+  const auto refuse_query = [&](std::string_view cause, std::string_view rewrite) {
+    throw PlanError(relation.location,
+                    "because of {}, Flink's optimizer decides which columns a join with a TTL keeps, and so which rows "
+                    "renew each other; {}",
+                    cause, rewrite);
+  };
+  const std::set<int> constant_columns = FindConstantInputs(relation);
+  RelationOperation operation = relation.operation;
+  bool reads_column = false;
+  for (const ExpressionPtr* value : CollectExpressions(operation)) {
+    if (!*value) continue;
+    reads_column |= !CollectColumns(**value).empty();
+    if (HasRemovableBranch(**value, constant_columns) || (is_join && MayBecomeInputFilter(*value, constant_columns)))
+      refuse_query("a condition that may be constant", "remove it, or compute the value in a view of the join's input");
+  }
+  if (const auto* aggregate = std::get_if<AggregateRelation>(&operation)) {
+    if (aggregate->has_unused_terms) refuse_query("an unused aggregate", "remove it");
+    if (!reads_column) refuse_query("an aggregation that reads no column", "select the MAX of the join's key as well");
+  }
+  return true;
+}
+
 }  // namespace
+
+void RefuseUncertainColumnUses(const Relation& relation, const LogicalNode& root) {
+  ValidateColumnUses(relation, root);
+}
 
 void RefuseUnenforcedKeys(const Relation& join_input, SqlLocation location) {
   const RelationOperation& operation = join_input.operation;
@@ -105,8 +265,8 @@ void ValidateRegularJoins(const LogicalNode& root) {
   const auto* join = std::get_if<RegularJoinNode>(&root.operation);
   if (join == nullptr) return;
   for (size_t side = 0; side < root.inputs.size(); ++side) {
-    std::set<int> columns;
-    while (columns.size() < root.inputs[side]->schema.size()) columns.insert(static_cast<int>(columns.size()));
+    StoredColumns columns;
+    for (int column = 0; column < std::ssize(root.inputs[side]->schema); ++column) columns[column] = false;
     RefuseRepeatingKeys(*root.inputs[side], columns, root.location);
     if (join->GetTtl(side) != 0) RefuseUncertainColumns(root, *join, side);
   }

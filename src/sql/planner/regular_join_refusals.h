@@ -3,7 +3,7 @@
 #include "plan/logical_plan.h"
 #include "sql/relation/relation.h"
 
-// The regular joins whose rows depend on Flink's choice of a state layout. Both functions throw PlanError.
+// The regular joins whose rows depend on Flink's choice of a state layout. Each function throws PlanError.
 namespace lockstep {
 
 // If an input has a unique key, Flink keeps only the last row of each value, and nothing enforces that of a file.
@@ -11,5 +11,8 @@ void RefuseUnenforcedKeys(const Relation& join_input, SqlLocation location);
 
 // Checks each regular join of the plan, once it has its TTL.
 void ValidateRegularJoins(const LogicalNode& root);
+
+// Refuses the forms above a join with a TTL for which Flink prunes other columns. `root` is the plan of `relation`.
+void RefuseUncertainColumnUses(const Relation& relation, const LogicalNode& root);
 
 }  // namespace lockstep

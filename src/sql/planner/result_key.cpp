@@ -11,21 +11,6 @@
 namespace lockstep {
 namespace {
 
-bool IsInjectiveCast(const DataType& source, const DataType& target) {
-  constexpr int kMaxIntegerDigits = 19;
-  const int target_digits = target.precision - target.scale;
-  if (target.kind == TypeKind::kString) {
-    return source.IsInteger() || source.kind == TypeKind::kDecimal || source.kind == TypeKind::kDate ||
-           source.kind == TypeKind::kBoolean || source.kind == TypeKind::kString;
-  }
-  if (source.IsInteger()) {
-    return target.IsInteger() ? source.kind <= target.kind
-                              : target.kind == TypeKind::kDecimal && target_digits >= kMaxIntegerDigits;
-  }
-  return source.kind == target.kind && !source.IsNested() && source.scale <= target.scale &&
-         source.precision - source.scale <= target_digits;
-}
-
 // Whether different values of its first argument give different values of `value`.
 bool PreservesArgument(const Expression& value) {
   return value.function_name == "$ENFORCE_NOT_NULL" ||
@@ -141,6 +126,21 @@ std::optional<Value> FindConstantOutput(const Query& query, int column) {
 }
 
 }  // namespace
+
+bool IsInjectiveCast(const DataType& source, const DataType& target) {
+  constexpr int kMaxIntegerDigits = 19;
+  const int target_digits = target.precision - target.scale;
+  if (target.kind == TypeKind::kString) {
+    return source.IsInteger() || source.kind == TypeKind::kDecimal || source.kind == TypeKind::kDate ||
+           source.kind == TypeKind::kBoolean || source.kind == TypeKind::kString;
+  }
+  if (source.IsInteger()) {
+    return target.IsInteger() ? source.kind <= target.kind
+                              : target.kind == TypeKind::kDecimal && target_digits >= kMaxIntegerDigits;
+  }
+  return source.kind == target.kind && !source.IsNested() && source.scale <= target.scale &&
+         source.precision - source.scale <= target_digits;
+}
 
 bool IsUniqueInWindow(const LogicalNodePtr& root, const std::set<int>& key_columns) {
   const CalcView calc = ViewAsCalc(root);

@@ -10,6 +10,9 @@
 // Relates the PRIMARY KEY of a sink to the unique key of a query's last operator. `key_columns` are outputs of `root`.
 namespace lockstep {
 
+// Whether the cast is known to keep different values different.
+bool IsInjectiveCast(const DataType& source, const DataType& target);
+
 // Whether the last operator has windows, and outputs at most one row for each window and value of `key_columns`.
 bool IsUniqueInWindow(const LogicalNodePtr& root, const std::set<int>& key_columns);
 

@@ -57,6 +57,8 @@ struct PlannedStream {
 // Throws PlanError for the updating result of `root`. `alternative` says how it could keep its updates.
 [[noreturn]] void RefuseUpdatingResult(const LogicalNode& root, std::string_view reason, std::string_view alternative);
 
+[[noreturn]] void RefuseUnboundedRank(SqlLocation location);
+
 // The traits of window_start, window_end and window_time.
 std::vector<ColumnTraits> MakeWindowTraits();
 
