@@ -94,6 +94,7 @@ class QueryChanges {
       if (is_removed || !KeepsDestination(query)) RecordRemovedQuery(saved_index);
       if (is_removed && !IsFinishedVersion(manifest_, saved_index)) removed_queries.push_back(&query);
     }
+    CheckSwitchesContinue(removed_queries);
     EraseIf(*spec_.mutable_output_gaps(),
             [&](const proto::OutputGap& gap) { return HasNewDestination(gap.sink_index()); });
 
@@ -301,6 +302,22 @@ class QueryChanges {
   }
 
   bool IsRemoved(int saved_index) const { return std::ranges::count(saved_indexes_, saved_index) == 0; }
+
+  // The SQL does not show an outgoing version, so only an edit that leaves a gap in its sink anyway may discard it.
+  void CheckSwitchesContinue(const std::vector<const Identity::Query*>& removed_queries) const {
+    if (spec_.open_windows() == proto::JobSpec::DISCARD) return;
+    for (const Identity::Query* query : removed_queries) {
+      const auto is_current_version = [&](const Identity::Query* other) {
+        return other->sink_index() == query->sink_index() && !GetSavedRecord(GetSavedIndex(*other)).has_version_end();
+      };
+      if (!KeepsDestination(*query) || std::ranges::any_of(removed_queries, is_current_version)) continue;
+      throw PlanError(
+          "after this edit, the outgoing version of the query of '{}' could not finish the windows that start before "
+          "{}; see docs/changing-jobs.md for what it needs. Repeat the edit once the switch has ended, or accept a gap "
+          "with --open-windows discard",
+          query->sink_name(), FormatTime(GetSavedRecord(GetSavedIndex(*query)).version_end().until_window_start()));
+    }
+  }
 
   // Whether this edit makes the query with `index` an outgoing version.
   bool StartsSwitch(int index) const {

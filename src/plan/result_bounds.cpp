@@ -118,7 +118,7 @@ Completeness AssignWindows(const Completeness& input, const WindowSpec& window) 
 Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64_t>& max_event_times) {
   if (const auto* scan = std::get_if<ScanNode>(&node.operation)) {
     const auto event_time = max_event_times.find(scan->table->table_index);
-    if (event_time == max_event_times.end() || !scan->table->watermark) return {};
+    if (event_time == max_event_times.end()) return {};
     return {AddDelay(event_time->second, 1)};
   }
   Completeness input;

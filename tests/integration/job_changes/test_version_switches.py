@@ -5,11 +5,12 @@ import os
 import signal
 
 import pytest
-from adoption_jobs import VIEWS
+from adoption_jobs import VIEWS, preview_edit
 from cluster_client import get_status
 from event_jobs import read_audit, verify_job
 from hoisting_jobs import WINDOWS
 from kafka_jobs import FILE_SINK, create_topic, format_options
+from known_bugs import mark_known_bug
 from live_edit_jobs import start_job, submit_edit, wait_for_window, wait_while_running
 from lockstep_command import read_committed_rows, run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
@@ -213,3 +214,61 @@ def test_versions_switch_only_if_they_upsert_different_keys(key, expected_status
     run_until_window(tmp_path, sql, "totals", 0)
     (tmp_path / "job.sql").write_text(sql.replace("SUM(price)", DOUBLED))
     run_lockstep(tmp_path, "run", "job.sql", "--dry-run", "--open-windows", "finish", expected_status=expected_status)
+
+
+def test_an_edit_that_would_discard_an_outgoing_version_is_refused(topic, tmp_path):
+    tables = topic.declare_table() + declare_sink("totals")
+    topic.produce_seconds(range(15))
+    run_until_window(tmp_path, tables + format_insert("totals", total=DOUBLED), "totals", 0)
+    edited_sql = tables + format_insert("totals")
+    run_until_window(tmp_path, edited_sql, "totals", 0, "--allow-changes", "--open-windows", "finish")
+    report = preview_edit(tmp_path, edited_sql.replace("price INT,", ""), expected_status=2)
+    assert "could not finish the windows that start before 2024-01-01 00:00:20" in report
+    run_lockstep(tmp_path, "run", "job.sql", "--dry-run", "--open-windows", "discard")
+
+
+@mark_known_bug(469)
+def test_later_records_do_not_fail_the_replay_of_a_former_version(topic, tmp_path):
+    tables = topic.declare_table() + declare_sink("totals")
+    topic.produce_seconds(range(15))
+    with start_job(tmp_path, tables + format_insert("totals", total="SUM(2 / price)"), node_count=1):
+        wait_for_input(tmp_path, 15)
+        submit_edit(tmp_path, tables + format_insert("totals"))
+        topic.produce_seconds(range(15, 35))
+        wait_for_window(tmp_path, "totals", 20)
+        wait_for_switches(tmp_path)
+        topic.produce_seconds(range(35, 45), price=0)
+        wait_for_window(tmp_path, "totals", 30)
+    run_lockstep(tmp_path, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "replay/output")
+    assert read_rows(tmp_path / "replay") == read_rows(tmp_path) == [(0, 20), (10, 20), (20, 10), (30, 10)]
+
+
+@mark_known_bug(469)
+def test_earlier_records_do_not_fail_the_replay_of_a_query_over_a_shared_operator(topic, tmp_path):
+    sql = topic.declare_table() + declare_sink("totals") + declare_sink("added") + VIEWS["deduplication"]
+    sql += format_insert("totals", "derived", "SUM(price)")
+    topic.produce_seconds(range(5), price=0)
+    topic.produce_seconds(range(5, 15))
+    run_until_window(tmp_path, sql, "totals", 0)
+    topic.produce_seconds(range(15, 35))
+    sql += format_insert("added", "derived", "SUM(2 / price)")
+    run_until_window(tmp_path, sql, "added", 20, "--allow-changes")
+    run_lockstep(tmp_path, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "replay/output")
+    assert read_rows(tmp_path / "replay", "added") == [(20, 20)]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "events a JOIN events b ON a.ms = b.ms",
+        "(SELECT *, ROW_NUMBER() OVER (PARTITION BY ms ORDER BY PROCTIME()) AS n FROM events) a WHERE n = 1",
+    ],
+    ids=["join", "deduplication"],
+)
+def test_an_operator_with_history_is_not_added_over_a_table_without_a_watermark(source, topic, tmp_path):
+    sql = topic.declare_table().replace(", WATERMARK FOR ts AS ts - INTERVAL '1' SECOND", "")
+    query = f"SELECT CAST(a.ts AS TIMESTAMP(3)), a.price FROM {source};\n"
+    sql += declare_sink("totals") + declare_sink("added") + f"INSERT INTO totals {query}"
+    topic.produce_seconds(range(3))
+    run_until_window(tmp_path, sql, "totals", 2)
+    assert "cannot join a running job" in preview_edit(tmp_path, f"{sql}INSERT INTO added {query}", expected_status=2)
