@@ -86,3 +86,7 @@ the union of the columns would need their defaults and the result of partial ups
 
 **Bug 452: a PRIMARY KEY hid a sink's window and keys from `verify --from`, `diff` and `reconcile`.** Key columns are NOT NULL, and the lineage took their check for a computation.
 That held for every NOT NULL column of any sink, but each upsert sink has its window column in the key.
+
+**Bug 470: the plain COPY appended a second row for a key.** It equals an upsert only while the key has a unique index, which only a new claim checked. After `DROP INDEX`, the table kept the totals 1 and 2 of
+one key, without an error. A check at every claim would miss an index that is dropped during an attempt. So each such transaction first runs `EXPLAIN INSERT ... ON CONFLICT (key)`:
+the server applies its own rule for the index, and locks the table. That adds one round trip to a part; its cost was not measured.

@@ -38,6 +38,8 @@ class RowWriter {
     table_name_ = table.qualified_name;
     column_list_ = fmt::format("{}", fmt::join(names, ", "));
     if (key_names.empty()) return;
+    index_check_statement_ = fmt::format("EXPLAIN INSERT INTO {} DEFAULT VALUES ON CONFLICT ({}) DO NOTHING",
+                                         table.qualified_name, fmt::join(key_names, ", "));
     // One statement must not update a row twice, so it takes the last row of each key.
     upsert_statement_ = fmt::format(
         "INSERT INTO {0} ({1}) SELECT DISTINCT ON ({2}) {1} FROM {3} ORDER BY {2}, _lockstep_row_number DESC "
@@ -59,6 +61,9 @@ class RowWriter {
 
   // Returns false, without an effect, if the server rejects a row, as it does one whose key exists.
   bool TryAppendRows(std::string_view lines) {
+    // COPY equals an upsert only with a unique index on the key. This fails without one, and locks the table against
+    // its removal until the transaction ends.
+    connection_.ExecuteStatement(index_check_statement_);
     connection_.ExecuteStatement("SAVEPOINT before_append");
     try {
       CopyRows(table_name_, lines);
@@ -79,7 +84,8 @@ class RowWriter {
   PostgresConnection& connection_;
   std::string table_name_;
   std::string column_list_;
-  std::string upsert_statement_;  // Empty without a primary key.
+  std::string upsert_statement_;  // This and the next are empty without a primary key.
+  std::string index_check_statement_;
 };
 
 // The rows of one partition key stay in one part, in their order.
