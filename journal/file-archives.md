@@ -22,3 +22,5 @@ The first listing of an S3 table made one more request for each object. It now t
 
 `FileTable` presents the partition columns to the formats as metadata columns, so no decoder changed. Filters prune no directory: in a table with a watermark, each file holds it back.
 Flink 2.2.0 fails on a directory with the default name ("Path should not be null or empty"), although its reader has code for it. Lockstep reads NULL, so the recorded case has none.
+
+**Bug 471: a TIMESTAMP partition of PyArrow failed the job.** The parser took only Flink's `T` between the date and the time, and the only test of that type had Flink's directories. It now also takes a space.

@@ -55,7 +55,9 @@ std::optional<Value> ParsePartitionValue(const std::string& text, const DataType
   const auto make_value = [](const auto& parsed) { return parsed ? std::optional(Value{*parsed}) : std::nullopt; };
   if (type.kind == TypeKind::kString) return Value{ConvertToValidUtf8(text)};
   if (type.kind == TypeKind::kDate) return make_value(ParseIsoDate(text));
-  if (type.kind == TypeKind::kTimestamp) return make_value(ParseFormattedTimestamp(text, {.is_iso_8601 = true}));
+  // Flink separates the date and the time by 'T', and other writers by a space.
+  if (type.kind == TypeKind::kTimestamp)
+    return make_value(ParseFormattedTimestamp(text, {.is_iso_8601 = text.find(' ') == std::string::npos}));
   return ParseScalarText(text, type);
 }
 

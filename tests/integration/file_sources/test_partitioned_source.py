@@ -1,5 +1,9 @@
 """A source with PARTITIONED BY takes those columns from the names of its directories."""
 
+import datetime
+
+import pyarrow
+import pyarrow.parquet
 import pytest
 from kafka_jobs import FILE_SINK, format_options, read_file_rows, run_job
 from lockstep_command import CONNECTOR_CASES_DIRECTORY, FAILED_STATUS, prepare_job, read_committed_rows, run_lockstep
@@ -47,3 +51,14 @@ def test_missing_or_invalid_partition_value_is_named(tmp_path, directory):
     (tmp_path / "lake" / directory / "part-0").write_text("1\n")
     message = run_job(write_reading_job(tmp_path, "csv"), FAILED_STATUS).stderr
     assert f"{directory}/part-0 of table 'lake' is in no directory 'hr=VALUE' with a valid INT" in message
+
+
+def test_source_reads_timestamp_partitions_of_pyarrow(tmp_path):
+    table = pyarrow.table({"id": [1, 2], "t": [datetime.datetime.fromisoformat("2026-01-02 03:04:05.678"), None]})
+    pyarrow.parquet.write_to_dataset(table, tmp_path / "lake", partition_cols=["t"])
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE lake (id INT, t TIMESTAMP(3)) PARTITIONED BY (t) WITH ('connector' = 'filesystem',
+          'path' = 'lake', 'format' = 'parquet', 'partition.default-name' = '__HIVE_DEFAULT_PARTITION__');
+        CREATE TABLE results WITH ({format_options(FILE_SINK)}) AS SELECT * FROM lake;""")
+    run_job(tmp_path)
+    assert {row["id"]: row["t"] for row in read_file_rows(tmp_path)} == {1: "2026-01-02 03:04:05.678", 2: None}
