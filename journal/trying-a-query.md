@@ -14,3 +14,6 @@ Flink's `datagen` uses unseeded generators and the wall clock, so only its seque
 Here a value is a hash of the seed, the column's name and the offset. A reader then needs no resume token, and unused columns cost nothing.
 
 Databases are resolved in the parser, since a view must keep the database that was current at its declaration. The same tokens can then name another table, so a query's source digest includes the database.
+
+**Bug 472: LIMIT counted the changes of an updating result.** A grouped SUM with `LIMIT 1` printed 1 for a key whose sum is 9, and succeeded. The two features were built at the same time.
+LIMIT is now refused there. Limiting the keys instead would never end on an unbounded table.

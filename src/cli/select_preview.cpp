@@ -8,6 +8,7 @@
 #include "cli/result_table.h"
 #include "connectors/line_staging.h"
 #include "plan/select_result.h"
+#include "plan/updating_results.h"
 #include "reference/driver/reference_engine.h"
 
 namespace lockstep {
@@ -26,8 +27,11 @@ ReferenceOptions CreateReferenceOptions(const JobFile& job, int query_index) {
   return options;
 }
 
+// Returns INT64_MAX without a LIMIT.
+int64_t GetRowLimit(const Query& query) { return OptionReader(*query.sink).GetInteger(kSelectLimitKey, 0); }
+
 void PreviewSelect(const JobFile& job, int query_index) {
-  int64_t remaining_count = OptionReader(*job.plan.queries[query_index].sink).GetInteger(kSelectLimitKey, 0);
+  int64_t remaining_count = GetRowLimit(job.plan.queries[query_index]);
   std::optional<ResultTable> table;
   if (isatty(STDOUT_FILENO) != 0) table.emplace();
   const auto print_row = [&](std::string_view line) {
@@ -58,6 +62,12 @@ void PreviewSelect(const JobFile& job, int query_index) {
 
 void PreviewSelects(const JobFile& job) {
   EnforceRefusals(job);
+  for (const Query& query : job.plan.queries) {
+    if (!HasUpdatingResult(*query.root) || GetRowLimit(query) == INT64_MAX) continue;
+    throw PlanError(
+        query.sink->location,
+        "LIMIT would stop this updating result at intermediate values; remove it, and take the last row of each key");
+  }
   for (int index = 0; index < std::ssize(job.plan.queries); ++index) PreviewSelect(job, index);
 }
 

@@ -122,6 +122,7 @@ def test_terminal_gets_a_table(tmp_path):
             [],
             "Abs is a user-defined function",
         ),
+        ("SELECT COUNT(*) FROM numbers LIMIT 1", [], "query.sql:3:1: LIMIT would stop this updating result"),
         ("USE other", [], "'other' does not exist"),
         ("CREATE DATABASE other; USE other; TABLE numbers", [], "there is no table or view 'other.numbers'"),
     ],
