@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "plan/timed_deletions.h"
 #include "plan/watermark_delay.h"
 #include "reference/join_matcher.h"
 #include "reference/operator_factories.h"
@@ -18,7 +19,8 @@ class TemporalJoin final : public StatefulOperator {
       : StatefulOperator(node),
         join_(std::get<TemporalJoinNode>(node->operation)),
         matcher_(*node, join_.condition),
-        has_right_watermark_delay_(HasWatermarkDelay(*node->inputs[JoinMatcher::kRight])) {}
+        has_right_watermark_delay_(HasWatermarkDelay(*node->inputs[JoinMatcher::kRight])),
+        has_timed_deletions_(HasTimedDeletions(*node->inputs[JoinMatcher::kRight])) {}
 
   int64_t GetNextFireTime() const override { return timers_.empty() ? kMaxWatermark : timers_.begin()->first; }
 
@@ -91,8 +93,9 @@ class TemporalJoin final : public StatefulOperator {
       if (is_tombstone) time = GetRightTime(state.previous_row);
       state.previous_row = version;
     }
-    // Left rows from `time` on may have been emitted. The time of a tombstone says nothing about its arrival.
-    if (!is_tombstone && (time < watermark() || (time == watermark() && has_right_watermark_delay_)))
+    // Left rows from `time` on may have been emitted.
+    if ((!is_tombstone || has_timed_deletions_) &&
+        (time < watermark() || (time == watermark() && has_right_watermark_delay_)))
       collector.ReportLateRow(Lateness::kPartial);
     state.versions[time] = version;
     LowerTimer(time, key);
@@ -158,6 +161,7 @@ class TemporalJoin final : public StatefulOperator {
   const TemporalJoinNode& join_;
   JoinMatcher matcher_;
   bool has_right_watermark_delay_;
+  bool has_timed_deletions_;
   std::map<Row, KeyState, KeyLess> states_;
   std::map<int64_t, std::set<Row, KeyLess>> timers_;
   int64_t next_arrival_ = 0;

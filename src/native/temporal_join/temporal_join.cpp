@@ -8,6 +8,7 @@
 #include "native/sort_key.h"
 #include "native/table_flush.h"
 #include "native/temporal_join/version2_pages.h"
+#include "plan/timed_deletions.h"
 #include "plan/watermark_delay.h"
 
 namespace lockstep {
@@ -57,6 +58,7 @@ class TemporalJoinComputation final : public SerialComputation {
         keeps_timer_order_(keeps_timer_order),
         is_shard_(is_shard),
         has_right_watermark_delay_(HasWatermarkDelay(*node.inputs[kRightSide])),
+        has_timed_deletions_(HasTimedDeletions(*node.inputs[kRightSide])),
         pages_(pages),
         left_rows_(left_types_),
         versions_(join_, right_types_),
@@ -83,7 +85,8 @@ class TemporalJoinComputation final : public SerialComputation {
     } else {
       const int64_t max_late_time =
           has_right_watermark_delay_ || watermark_ == kMinWatermark ? watermark_ : watermark_ - 1;
-      if (const std::optional<Lateness> lateness = versions_.ApplyRow(slot, stored_row, max_late_time))
+      if (const std::optional<Lateness> lateness =
+              versions_.ApplyRow(slot, stored_row, max_late_time, has_timed_deletions_))
         output.ReportLateRows(0, input, {&row, 1}, *lateness);
     }
     return 1;
@@ -421,6 +424,7 @@ class TemporalJoinComputation final : public SerialComputation {
   bool keeps_timer_order_;
   bool is_shard_;
   bool has_right_watermark_delay_;
+  bool has_timed_deletions_;
   std::shared_ptr<PageAllocator> pages_;
 
   int64_t watermark_ = kMinWatermark;

@@ -16,7 +16,8 @@ VersionTable::VersionTable(const TemporalJoinNode& join, std::span<const DataTyp
       rule_(join.version_rule),
       store_(types) {}
 
-std::optional<Lateness> VersionTable::ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time) {
+std::optional<Lateness> VersionTable::ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time,
+                                               bool has_timed_deletions) {
   KeyVersions& key = keys_[slot];
   key.is_flushed = 0;
   const bool is_tombstone = tombstone_column_ >= 0 && rows().columns[tombstone_column_]->data<uint8_t>()[row] != 0;
@@ -39,7 +40,8 @@ std::optional<Lateness> VersionTable::ApplyRow(uint32_t slot, uint32_t row, int6
     ++version_count_;
   }
   if (version.time < key.timer) SetTimer(slot, version.time);
-  return !is_tombstone && version.time <= max_late_time ? std::optional(Lateness::kPartial) : std::nullopt;
+  const bool is_late = (!is_tombstone || has_timed_deletions) && version.time <= max_late_time;
+  return is_late ? std::optional(Lateness::kPartial) : std::nullopt;
 }
 
 void VersionTable::SetTimer(uint32_t slot, int64_t time) {

@@ -32,7 +32,8 @@ class VersionTable {
   const Batch& rows() const { return store_.rows(); }
 
   // Returns a value if the row is ignored for its time, or adds a version with a time of at most `max_late_time`.
-  std::optional<Lateness> ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time);
+  // A deletion counts as a version only if `has_timed_deletions`.
+  std::optional<Lateness> ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time, bool has_timed_deletions);
 
   // Whether the version that is valid at `time` has a successor at or before `watermark`, and so may have expired.
   bool IsSuperseded(uint32_t slot, int64_t time, int64_t watermark) const {

@@ -52,6 +52,29 @@ def test_update_and_deletion_survive_kills_and_rescaling(tmp_path, kafka, driver
     verify_job(tmp_path)
 
 
+@pytest.mark.parametrize("operators", ["native", "reference"])
+def test_audit_lists_a_late_deletion(tmp_path, kafka, driver, operators):
+    payments, rates = create_topic(driver), create_topic(driver)
+    write_join_job(tmp_path, get_table_options(kafka, payments), get_table_options(kafka, rates))
+
+    def produce_round(changes, payment_time_ms):
+        for operation, time_ms in changes:
+            event = {"op": operation, "before": {"id": 1}, "after": {"id": 1, "rate": 7}, "source": {"ts_ms": time_ms}}
+            driver.produce(rates, [Message(json.dumps(event))])
+        driver.produce(payments, [Message(json.dumps({"id": 1, "time_ms": payment_time_ms}))])
+
+    with RunningJob(tmp_path, "--operators", operators) as job:
+        produce_round([("c", 10), ("u", 30)], 25)
+        job.wait_until(lambda: len(read_file_rows(tmp_path)) == 1, "the first joined payment")
+        produce_round([("d", 20), ("d", 40), ("c", 60)], 50)
+        job.wait_until(lambda: len(read_file_rows(tmp_path)) == 2, "the second joined payment")
+        job.stop()
+    assert {row["time_ms"]: row["rate"] for row in read_file_rows(tmp_path)} == {25: 7, 50: None}
+    records = read_audit(tmp_path, "--records")
+    assert [(record["kind"], record["table"], record["offset"]) for record in records] == [("late", "rates", 2)]
+    verify_job(tmp_path)
+
+
 @pytest.mark.parametrize(
     ("event", "expected_message"),
     [
