@@ -8,6 +8,8 @@
 #include "checkpoint/query_records.h"
 #include "checkpoint/source_layout.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/sink_committer.h"
+#include "formats/external_schema.h"
 #include "physical/node_properties.h"
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
@@ -52,6 +54,11 @@ void DescribeTable(const TableDefinition& table, TableRoles roles, proto::PlanId
     if (!column.is_virtual) columns.Add(column.key, column.type);
   }
   entry.set_column_fingerprint(columns.Finish());
+}
+
+void AddFieldEncodings(const FieldEncodings& encodings, proto::PlanIdentity::Table& entry) {
+  for (const auto& [key, encoding] : encodings)
+    AddOption(key, encoding, OptionClass::kResult, *entry.mutable_source_layout()->mutable_field_positions());
 }
 
 // Returns the keys of the fixed or the other options that only one side has, or that have different values.
@@ -157,6 +164,10 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
     DescribeTable(*table, {plan.connectors.sources.contains(index), plan.connectors.sinks.contains(index)}, entry);
     if (plan.connectors.sources.contains(index))
       *entry.mutable_source_layout() = ComputeSourceLayout(plan.logical_plan, *table);
+    AddFieldEncodings(plan.connectors.sources.contains(index)
+                          ? FindFieldEncodings(plan.connectors.sources.at(index).get())
+                          : FindFieldEncodings(&plan.connectors.sinks.at(index)->GetCommitter()),
+                      entry);
     entry.set_has_append_order(plan.connectors.sources.contains(index) &&
                                plan.connectors.sources.at(index)->GetWatermarkOptions().order == ScanOrder::kAppend);
     if (!plan.connectors.sources.contains(index)) continue;

@@ -77,6 +77,13 @@ PayloadLayout ReadValuePart(OptionReader& options, const PayloadLayout& key,
 
 }  // namespace
 
+FieldEncodings MessageLayout::GetFieldEncodings() const {
+  FieldEncodings encodings;
+  for (const auto& [name, encoding] : FindFieldEncodings(key.format.get())) encodings["key." + name] = encoding;
+  for (const auto& [name, encoding] : FindFieldEncodings(value.format.get())) encodings["value." + name] = encoding;
+  return encodings;
+}
+
 MessageLayout ReadMessageLayout(OptionReader& options, const std::filesystem::path& working_directory) {
   const PayloadLayout key = ReadKeyPart(options, working_directory);
   return {key, ReadValuePart(options, key, working_directory)};

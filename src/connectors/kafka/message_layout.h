@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "connectors/payload_layout.h"
+#include "formats/external_schema.h"
 
 namespace lockstep {
 
@@ -12,6 +13,8 @@ namespace lockstep {
 inline constexpr char kMarkerTopicPrefix[] = "_lockstep.";
 
 struct MessageLayout {
+  FieldEncodings GetFieldEncodings() const;
+
   PayloadLayout key;
   PayloadLayout value;
 };

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "formats/external_schema.h"
 #include "formats/protobuf/protobuf_schema.h"
 
 namespace lockstep {
@@ -96,9 +97,47 @@ void ValidateFields(const TableDefinition& table, const pb::Descriptor& message,
   }
 }
 
-class ProtobufFormat final : public Format {
+// Checkpoints have a hash of the result, so its format must not change.
+std::string DescribeEncoding(const pb::FieldDescriptor& field) {
+  pb::FieldDescriptorProto definition;
+  field.CopyTo(&definition);
+  std::string text =
+      fmt::format("number={} type={} label={} proto3={} default={}", field.number(), field.type_name(),
+                  static_cast<int>(field.label()), ProtobufSchema::IsProto3(field), definition.default_value());
+  // Each member of a oneof clears the others.
+  if (const pb::OneofDescriptor* oneof = field.real_containing_oneof()) {
+    for (int index = 0; index < oneof->field_count(); ++index)
+      text += fmt::format(" oneof={}", oneof->field(index)->number());
+  }
+  if (const pb::EnumDescriptor* type = field.enum_type()) {
+    for (int index = 0; index < type->value_count(); ++index)
+      text += fmt::format(" {}={}", type->value(index)->number(), type->value(index)->name());
+  }
+  return text;
+}
+
+// `columns` have passed ValidateFields.
+void AddFieldEncodings(const std::string& key_prefix, const pb::Descriptor& message, const Schema& columns,
+                       FieldEncodings& encodings) {
+  for (const Field& column : columns) {
+    const pb::FieldDescriptor& field = *message.FindFieldByName(column.name);
+    const pb::FieldDescriptor& element = field.is_map() ? *field.message_type()->map_value() : field;
+    const std::string key = key_prefix + column.name;
+    encodings[key] = DescribeEncoding(field) + (field.is_map() ? DescribeEncoding(element) : "");
+    const DataType& type = field.is_repeated() ? column.type.fields.back().type : column.type;
+    if (type.kind == kRow) AddFieldEncodings(key + '.', *element.message_type(), type.fields, encodings);
+  }
+}
+
+class ProtobufFormat final : public Format, public ExternalSchemaUser {
  public:
   explicit ProtobufFormat(ProtobufSchemaPtr schema) : schema_(std::move(schema)) {}
+
+  FieldEncodings GetFieldEncodings() const override {
+    FieldEncodings encodings;
+    AddFieldEncodings("", *schema_->prototype->GetDescriptor(), schema_->row_type.fields, encodings);
+    return encodings;
+  }
 
   bool IgnoresParseErrors() const override { return schema_->ignores_parse_errors; }
 

@@ -5,9 +5,23 @@ import json
 import random
 
 import pytest
+from background_process import RunningJob
 from connector_cases import compile_descriptors, prepare_topic_case
 from event_jobs import verify_job
+from kafka_driver import Message
+from kafka_jobs import FILE_SINK, create_topic, get_table_options, read_file_rows, run_job, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
+
+CHARGE_PROTO = """syntax = "proto2";
+    enum State { OPEN = 0; PAID = 1; }
+    message Part { optional int32 size = 1 [default = 3]; }
+    message Charge { optional int32 id = 1; optional State state = 2; map<string, Part> parts = 3; }"""
+CHARGE_COLUMNS = "id INT, state STRING, parts MAP<STRING, ROW<size INT>>"
+CHARGE_FORMAT = {
+    "format": "protobuf",
+    "protobuf.descriptor-file": "types.desc",
+    "protobuf.message-class-name": "Charge",
+}
 
 
 @pytest.fixture
@@ -69,3 +83,50 @@ def test_wrong_schema_is_refused(case_directory):
         (case_directory / "job.sql").write_text(sql.replace(old_text, new_text))
         result = run_lockstep(case_directory, "explain", "job.sql", expected_status=REFUSED_STATUS)
         assert expected_message in result.stderr
+
+
+def write_charge_descriptor(directory, old_text="", new_text=""):
+    (directory / "charge.proto").write_text(CHARGE_PROTO.replace(old_text, new_text))
+    compile_descriptors(directory)
+
+
+def test_changed_encoding_of_a_source_needs_allow_changes(tmp_path, kafka, driver):
+    topic = create_topic(driver)
+    write_job(tmp_path, get_table_options(kafka, topic) | CHARGE_FORMAT, FILE_SINK, CHARGE_COLUMNS, CHARGE_COLUMNS)
+
+    def consume_charge(charge_id, *options):
+        driver.produce(topic, [Message(bytes([0x08, charge_id, 0x10, 1]).decode())])
+        with RunningJob(tmp_path, *options) as job:
+            job.wait_until(lambda: len(read_file_rows(tmp_path)) == charge_id, "the charge")
+            job.stop()
+
+    write_charge_descriptor(tmp_path)
+    consume_charge(1)
+    for old_text, new_text in [
+        ("id = 1", "id = 9"),
+        ("int32 id", "sint32 id"),
+        ("PAID", "SETTLED"),
+        ("size = 1", "size = 2"),
+        ("default = 3", "default = 4"),
+        ("optional int32 id = 1; optional State state = 2;", "oneof choice { int32 id = 1; State state = 2; }"),
+    ]:
+        write_charge_descriptor(tmp_path, old_text, new_text)
+        for command in ("verify", "run"):
+            result = run_lockstep(tmp_path, command, "job.sql", expected_status=REFUSED_STATUS)
+            assert "the column layout of table 'events' has changed" in result.stderr
+
+    write_charge_descriptor(tmp_path, "parts = 3;", "parts = 3; optional string note = 4;")
+    consume_charge(2)
+    verify_job(tmp_path)
+    write_charge_descriptor(tmp_path, "PAID", "SETTLED")
+    consume_charge(3, "--allow-changes")
+    assert {row["id"]: row["state"] for row in read_file_rows(tmp_path)} == {1: "PAID", 2: "PAID", 3: "SETTLED"}
+
+
+def test_changed_encoding_of_a_sink_is_refused(tmp_path, kafka, driver):
+    sink = get_table_options(kafka, create_topic(driver)) | CHARGE_FORMAT
+    write_charge_descriptor(tmp_path)
+    run_job(write_job(tmp_path, {"connector": "datagen", "number-of-rows": 3}, sink))
+    verify_job(tmp_path)
+    write_charge_descriptor(tmp_path, "id = 1", "id = 9")
+    assert "the column layout of table 'results' has changed" in run_job(tmp_path, REFUSED_STATUS).stderr

@@ -51,14 +51,16 @@ KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
   return sink;
 }
 
-class KafkaCommitter final : public SinkCommitter {
+class KafkaCommitter final : public SinkCommitter, public ExternalSchemaUser {
  public:
-  KafkaCommitter(std::shared_ptr<const KafkaSinkOptions> options, bool has_keys)
-      : options_(std::move(options)), has_keys_(has_keys) {}
+  KafkaCommitter(std::shared_ptr<const KafkaSinkOptions> options, MessageLayout layout)
+      : options_(std::move(options)), layout_(std::move(layout)) {}
+
+  FieldEncodings GetFieldEncodings() const override { return layout_.GetFieldEncodings(); }
 
   ClaimedDestination Claim(const SinkClaim& claim) const override {
     SinkCommitLog commit_log(options_, claim.job_id);
-    if (claim.is_new && !has_keys_) options_->validator->CheckKeyIsOptional();
+    if (claim.is_new && !layout_.key.format) options_->validator->CheckKeyIsOptional();
     return commit_log.Claim(claim);
   }
 
@@ -92,7 +94,7 @@ class KafkaCommitter final : public SinkCommitter {
 
  private:
   std::shared_ptr<const KafkaSinkOptions> options_;
-  bool has_keys_;
+  MessageLayout layout_;
   mutable std::mutex mutex_;
   mutable std::optional<CompletenessWriter> completeness_writer_;  // Guarded by `mutex_`.
 };
@@ -115,8 +117,7 @@ std::shared_ptr<const Sink> CreateTopicSink(const ConnectorContext& context, boo
                      .extract_primary_key = upserts_rows ? &ExtractMessageKey : nullptr,
                      .server_monitor = options->connection_context},
       [table = context.table, layout] { return CreateMessageEncoder(table, layout); },
-      std::make_shared<KafkaCommitter>(options, layout.key.format != nullptr),
-      CreateKafkaSinkReader(context.table, options));
+      std::make_shared<KafkaCommitter>(options, layout), CreateKafkaSinkReader(context.table, options));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ ConsumeOptions ReadConsumeOptions(OptionReader& options, const MessageLayout& la
   return result;
 }
 
-class KafkaSource final : public Source {
+class KafkaSource final : public Source, public ExternalSchemaUser {
  public:
   explicit KafkaSource(const ConnectorContext& context)
       : table_(context.table),
@@ -39,6 +39,7 @@ class KafkaSource final : public Source {
     context.options.GetInteger("scan.parallelism", 1);
   }
 
+  FieldEncodings GetFieldEncodings() const override { return layout_.GetFieldEncodings(); }
   bool KeepsFirstListing() const override { return true; }
   bool IsBounded() const override { return lister_.IsBounded(); }
   bool HasDeterministicOutliers() const override { return false; }
