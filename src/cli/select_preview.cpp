@@ -64,9 +64,9 @@ void PreviewSelects(const JobFile& job) {
   EnforceRefusals(job);
   for (const Query& query : job.plan.queries) {
     if (!HasUpdatingResult(*query.root) || GetRowLimit(query) == INT64_MAX) continue;
-    throw PlanError(
-        query.sink->location,
-        "LIMIT would stop this updating result at intermediate values; remove it, and take the last row of each key");
+    throw QuoteJobFile(job, PlanError(query.sink->location,
+                                      "LIMIT would stop this updating result at intermediate values; remove it, and "
+                                      "take the last row of each key"));
   }
   for (int index = 0; index < std::ssize(job.plan.queries); ++index) PreviewSelect(job, index);
 }
