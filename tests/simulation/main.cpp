@@ -182,6 +182,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, ScheduleKind> kinds = {{"faults", ScheduleKind::kFaults},
                                                      {"recovery", ScheduleKind::kRecovery},
                                                      {"slow-node", ScheduleKind::kSlowNode},
+                                                     {"fixed-shares", ScheduleKind::kFixedShares},
                                                      {"uneven-load", ScheduleKind::kUnevenLoad},
                                                      {"upgrade", ScheduleKind::kUpgrade},
                                                      {"slow-network", ScheduleKind::kSlowNetwork},

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <set>
 
 #include "checkpoint/manifest.h"
 #include "simulation/faults.h"
@@ -28,6 +29,7 @@ constexpr Duration kMaxSlowNetworkTime = 15s;
 constexpr double kSlowBytesPerSecond = 2.5e6;
 constexpr double kUsualLoad = 0.2;
 constexpr double kMinEfficiency = 0.85;
+constexpr size_t kMaxPartitionMoveCount = 1;  // In a minute with a hot key.
 
 const Scheduler* current_scheduler = nullptr;
 
@@ -61,6 +63,7 @@ class Schedule {
         RunRecovery();
         break;
       case ScheduleKind::kSlowNode:
+      case ScheduleKind::kFixedShares:
         RunSlowNode();
         break;
       case ScheduleKind::kUnevenLoad:
@@ -166,13 +169,15 @@ class Schedule {
   }
 
   void RunSlowNode() {
+    const bool has_fixed_shares = options_.kind == ScheduleKind::kFixedShares;
+    if (has_fixed_shares) cluster_.DisableLoadBalancing();
     const int machine_index = StartStandbyTest(6min);
     SimulatedProcess& process = *cluster_.FindProcess(machine_index);
     SetLoads(10 * kUsualLoad);
     RequireStableAttempt("under a uniform overload");
     SetLoads(kUsualLoad);
     process.SetLoad(10 * kUsualLoad);
-    RequireStableKeyGroups();
+    has_fixed_shares ? RequireStableAttempt("because of a hot key") : RequireStableKeyGroups();
     process.SetLoad(kUsualLoad, 0.1);
     RequireStandby(machine_index, kMaxSlowNodeTime, [&] { process.SetLoad(kUsualLoad); });
   }
@@ -217,8 +222,20 @@ class Schedule {
     RunUntil("a checkpoint of all nodes",
              [this] { return jobs_.front()->manifest().placement().node_ids_size() == cluster_.machine_count(); });
     const std::map<uint32_t, uint64_t> owners = list_owners();
-    RunFor(1min);
-    if (list_owners() != owners) throw PromiseViolation("key groups have moved because of a hot key");
+    const SimulatedJob& job = *jobs_.front();
+    const uint64_t recovery_count = job.record().recovery_count();
+    std::set<uint64_t> attempt_ids = {job.record().attempt_id()};
+    for (Duration time{}; time < 1min; time += kTickInterval) {
+      RunFor(kTickInterval);
+      attempt_ids.insert(job.record().attempt_id());
+      if (list_owners() != owners) throw PromiseViolation("key groups have moved because of a hot key");
+      for (int index = 0; index < cluster_.machine_count(); ++index) {
+        if (!cluster_.FindNode(index)->HasView()) throw PromiseViolation("a node has left because of a hot key");
+      }
+    }
+    if (job.record().recovery_count() != recovery_count) throw PromiseViolation("a hot key has caused a recovery");
+    if (const size_t restart_count = attempt_ids.size() - 1; restart_count > kMaxPartitionMoveCount)
+      throw PromiseViolation(fmt::format("the job has restarted {} times because of a hot key", restart_count));
   }
 
   void RunUpgrade() {

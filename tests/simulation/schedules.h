@@ -15,6 +15,8 @@ enum class ScheduleKind {
   // A busy node drops to a tenth of its speed, and recovers. Its work must move within a minute, stay away, and return.
   // Before that, an overload of all may move nothing, and a node with ten times the work must keep its key groups.
   kSlowNode,
+  // As kSlowNode without load balancing, so the node with ten times the work must cause no restart.
+  kFixedShares,
   // Varying speeds move nothing, and a hot key no key group. Work follows a node that drops to half speed and recovers.
   // It needs a case with many partitions of equal size.
   kUnevenLoad,

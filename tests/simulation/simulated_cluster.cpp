@@ -46,6 +46,7 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   NodeOptions options{.api_url = std::to_string(machine_index)};
   options.release = HasOldRelease(machine_index) ? Release{"old", kOldVersion, kOldVersion}
                                                  : Release{"new", kOldVersion, kNewVersion};
+  options.balances_load = balances_load_;
   if (is_ordinary_) return options;
   options.upgrade_delay = scheduler_.DrawChoice<Duration>({{}, kMaxUpgradeDelay});
   if (scheduler_.DrawChance(0.7)) options.move_cost = {};

@@ -39,6 +39,8 @@ class SimulatedCluster {
 
   // Machines that are added from now on have a release that supports only the previous cluster version.
   void StartWithOldRelease() { starts_with_old_release_ = true; }
+  // Nodes that start from now on have --fixed-shares.
+  void DisableLoadBalancing() { balances_load_ = false; }
 
   // Lets the machine's node leave, and starts one of the old or the new release. If the cluster refuses the old
   // release, the operator installs the new one.
@@ -68,6 +70,7 @@ class SimulatedCluster {
   PlanProvider plan_provider_;
   bool is_ordinary_;
   bool starts_with_old_release_ = false;
+  bool balances_load_ = true;
   bool uses_disk_;
   int grid_min_node_count_;
   RemoteService store_service_;
