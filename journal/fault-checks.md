@@ -351,3 +351,18 @@ Of 226,916 raises planted in the third record, the check accepts 20. They belong
 
 The 13.2 s after a broker's kill in seed 900243311 were the checkpoint timer's; see [aligned checkpoints](aligned-checkpoints.md). In the first three runs, checkpoints were saved within 10.3 s of every fault,
 and the rest was publishing to overloaded brokers.
+
+## Review of the changed checks
+
+Two checks had become weaker.
+
+**`overrides`.** For a record above the last sampled high watermark, the 800 ms counted from its append, even if that preceded the outage. After a pause of the recorder that sample is stale,
+so one response of 200 ms justified a raise for a record that had been readable all along. They now count from the later of the append and the outage's start.
+Seeds 811504769 and 662320455 still have no report; 115419459 has 22 instead of 20, and the two were not traced.
+
+Of 23,608 raises planted in the record of seed 662320455, the present rule and an emulation of the former one reject 21,470 and accept 1,831. Only the former accepts 48, and only the present one 259.
+Those all lie at a broker's kill or stop or at an election of preferred leaders, mostly in outages below the former sample timeout of 2 s, which that rule could not observe.
+That run lacked changes 3 to 5. It failed `recovery_time` (11.5 s after a broker's kill) and `input_rate` (5.5 s).
+
+**The simulator's hot key.** `slow-node` had required that a hot key cause no restart. Since load balancing may move partitions, it only compared the owners of key groups before and after a minute,
+which a restart loop or a short standby would pass. It now checks owners and membership at every tick, and allows no recovery and one restart. `fixed-shares` keeps the former assertion, without load balancing.

@@ -47,7 +47,7 @@ class Outage(NamedTuple):
 
     start_time: int
     end_time: int
-    high_watermark: int  # The last one before it.
+    high_watermark: int  # The last one before it, for tracing a report. It is stale after a recorder pause.
     fetched_end_offset: int  # The high watermark 500 ms before it. A node had time to fetch the records below.
 
 

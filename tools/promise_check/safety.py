@@ -101,7 +101,7 @@ def is_delayed_by_outage(partition: InputPartition, override: Override) -> bool:
     """
     append_time = partition.append_times.get(override.offset, math.inf)
     for outage in partition.outages:
-        start_time = outage.start_time if override.offset < outage.high_watermark else append_time
+        start_time = max(outage.start_time, append_time)
         if (
             override.offset >= outage.fetched_end_offset
             and outage.end_time - start_time > MAX_PUNCTUAL_DELAY_MS

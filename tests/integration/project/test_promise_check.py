@@ -215,6 +215,7 @@ def test_idleness_before_the_first_record_counts_from_the_submission(append_time
         pytest.param(11_900, [(12_100, 28_000, 13, 11)], 142, False, id="step_after_the_pause"),
         pytest.param(11_900, [(11_950, 12_200, 13, 11), (12_300, 28_000, 13, 11)], 141, True, id="second_outage"),
         pytest.param(11_900, [(11_950, 12_400, 13, 11), (12_400, 13_200, 13, 11)], 65, False, id="slow_responses"),
+        pytest.param(11_900, [(13_000, 13_200, 11, 11)], 66, False, id="short_outage_after_a_recorder_pause"),
         pytest.param(11_900, [(9_000, 12_700, 11, 9)], 64, False, id="punctual_record_at_the_end_of_an_outage"),
         pytest.param(11_900, [(9_000, 12_701, 11, 9)], 64, True, id="record_in_an_outage"),
     ],
