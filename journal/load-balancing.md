@@ -24,6 +24,10 @@ The schedule `uneven-load` first draws each node's speed between 30% and 100% ev
 - The first rule summed the gains of consecutive periods against a cost of 2 s. In 3 of 30 seeds, noise caused a move or used up the minute's speed measurement.
   The least gain times the duration, against 3 s, passes 60 of 60. The two changes were not separated.
 - My first guess was that a plan was rejected once and not tried again. Plans now reuse the speeds for 20 s, but that did not fix the seed.
+- The stricter rule only made one cause rare. At 14469206, noise in seed 2 used the minute's measurement at 100 s, so a node that slowed at 130 s could not be measured before 160 s.
+  The speeds and the minute now apply only while the node that was the busiest at the request stays 8% above the mean. A later imbalance is measured once it has cost as much as a move.
+  With that change alone, 14469206 passes seeds 1 to 6. Unrelated commits had meanwhile changed the random draws, and 180 of 180 seeds passed without the fix, so `LoadBalancerTest` checks the rule directly.
+  A shorter interval was not tried: it would measure more often under a permanent hot key. The cost of the additional measurements on real nodes was not measured.
 
 ## Result
 

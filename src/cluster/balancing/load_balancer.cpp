@@ -30,10 +30,9 @@ constexpr Duration kMaxSpeedAge = std::chrono::seconds(20);
 void LoadBalancer::HandleView(const proto::View& view) {
   view_ = view;
   periods_.clear();
-  speeds_.clear();
+  DiscardSpeeds();
   sample_count_ = -kSkippedSampleCount;
   restoring_sample_count_ = 0;
-  request_time_ = Duration::min();
 }
 
 void LoadBalancer::HandleLoads(const std::vector<proto::NodeLoad>& loads) {
@@ -79,19 +78,31 @@ size_t LoadBalancer::CountPeriodsToRepay(const std::function<double(const Period
   return 0;
 }
 
+void LoadBalancer::DiscardSpeeds() {
+  speeds_.clear();
+  request_time_ = Duration::min();
+  overloaded_index_ = 0;
+}
+
+double LoadBalancer::ComputeExcess(const Period& period, size_t node_index) const {
+  double busy_thread_count = 0;
+  double thread_count = 0;
+  for (size_t index = 0; index < period.size(); ++index) {
+    busy_thread_count += period[index].total * thread_counts_[index];
+    thread_count += thread_counts_[index];
+  }
+  if (busy_thread_count == 0) return 0;
+  return 1 - busy_thread_count / std::max(thread_count * period.at(node_index).total, busy_thread_count);
+}
+
 // The excess of the busiest node over the mean is about the most that a move can gain.
 void LoadBalancer::CheckImbalance() {
-  const auto busiest_index =
-      std::ranges::max_element(periods_.front(), {}, &Utilization::total) - periods_.front().begin();
-  const size_t period_count = CountPeriodsToRepay([&](const Period& period) {
-    double busy_thread_count = 0;
-    double thread_count = 0;
-    for (size_t index = 0; index < period.size(); ++index) {
-      busy_thread_count += period[index].total * thread_counts_[index];
-      thread_count += thread_counts_[index];
-    }
-    return 1 - busy_thread_count / std::max(thread_count * period[busiest_index].total, busy_thread_count);
-  });
+  // The speeds and kMinRequestInterval apply only to the imbalance for which the speeds were requested.
+  if (ComputeExcess(periods_.front(), overloaded_index_) < kMinGain) DiscardSpeeds();
+  const auto busiest_index = static_cast<size_t>(std::ranges::max_element(periods_.front(), {}, &Utilization::total) -
+                                                 periods_.front().begin());
+  const size_t period_count =
+      CountPeriodsToRepay([&](const Period& period) { return ComputeExcess(period, busiest_index); });
   if (period_count == 0) return;
   const Duration now = context_.environment.GetMonotonicTime();
   if (now < request_time_ + kMinRequestInterval) {
@@ -100,6 +111,7 @@ void LoadBalancer::CheckImbalance() {
     return;
   }
   request_time_ = now;
+  overloaded_index_ = busiest_index;
   speeds_.clear();
   proto::Command command;
   command.mutable_measure_speed()->set_is_for_balancing(true);

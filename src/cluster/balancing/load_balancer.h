@@ -40,6 +40,9 @@ class LoadBalancer {
   // Returns how many of the latest periods repay a move at the least of their gains, or 0 if they do not.
   size_t CountPeriodsToRepay(const std::function<double(const Period& period)>& get_gain) const;
   int CountRecentMoves() const;
+  void DiscardSpeeds();
+  // Returns the fraction of the node's utilization that is above the mean of all threads.
+  double ComputeExcess(const Period& period, size_t node_index) const;
   void CheckImbalance();
   void PlanMove(size_t period_count);  // From the mean of the latest periods.
 
@@ -53,6 +56,7 @@ class LoadBalancer {
   int restoring_sample_count_ = 0;
   std::map<int, double> speeds_;             // By node index.
   Duration request_time_ = Duration::min();  // Of `speeds_`.
+  size_t overloaded_index_ = 0;              // The busiest node at `request_time_`.
   int move_count_ = 0;                       // CountRecentMoves at `move_time_`.
   Duration move_time_{};
 };
