@@ -1,4 +1,4 @@
-# A wrong median clock and the order of output
+# Bug 475, open: a wrong median clock and the order of output
 
 **Symptom.** Seed 66 of `simulation_stateless_copy` had 6,026 ms of disorder in an output partition, against a bound of 1,000. It had passed until changes to the transport altered the schedule.
 
@@ -10,4 +10,6 @@ The manual states this limit: in a backlog, an error of the median clock adds to
 |---|---|
 | The lesser of two clocks | Rejected: a clock that is behind then makes valid timestamps look as if from the future. |
 | Bound a quiet partition's frontier by the table's greatest timestamp | Not built. It would remove the limit, but rows with equal keys must still pass the cut. |
-| Assert the bound unless the median clock is ahead | Chosen. It also exempts rows outside a backlog while that lasts. The order of offsets and all row checks still apply. |
+| Assert the bound unless the median clock is ahead | Built, and reverted after review. It also exempted live rows for the rest of a run, and consumers can lose these rows, so the system is wrong. |
+
+The assertion is unchanged, and seed 66 is an expected failure until the frontier is fixed.

@@ -97,8 +97,6 @@ class SimulatedProcess final : public Environment {
   // that it takes at a `speed` of 1.
   void SetLoad(double load, double speed = 1);
   void ShiftWallClock(int64_t milliseconds) { wall_clock_offset_ms_ += milliseconds; }
-  bool is_paused() const { return pause_count_ != 0; }
-  int64_t wall_clock_offset_ms() const { return wall_clock_offset_ms_; }
 
   Duration GetMonotonicTime() const override { return scheduler_.now() + monotonic_offset_; }
   int64_t GetWallTimeMs() const override;

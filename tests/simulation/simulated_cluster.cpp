@@ -126,19 +126,6 @@ std::optional<int> SimulatedCluster::FindLeaderMachine() {
   return entry.has_leader() ? std::optional(std::stoi(entry.leader().api_url())) : std::nullopt;
 }
 
-bool SimulatedCluster::IsMedianClockAhead() {
-  constexpr int64_t kMinOffsetMs = 60'000;
-  int node_count = 0;
-  int ahead_count = 0;
-  for (int index = 0; index < machine_count(); ++index) {
-    const Node* node = FindNode(index);
-    if (node == nullptr || !node->HasView() || FindProcess(index)->is_paused()) continue;
-    ++node_count;
-    if (FindProcess(index)->wall_clock_offset_ms() > kMinOffsetMs) ++ahead_count;
-  }
-  return ahead_count != 0 && 2 * ahead_count >= node_count;
-}
-
 std::vector<int> SimulatedCluster::ListLostMachines() {
   const proto::LogEntry entry = ReadLatestEntry(*observed_store_);
   std::vector<int> machine_indexes;

@@ -54,8 +54,6 @@ class SimulatedCluster {
 
   // The machine that the log names, whether or not its node is alive.
   std::optional<int> FindLeaderMachine();
-  // Whether at least half of the running members have a wall clock that is over a minute ahead.
-  bool IsMedianClockAhead();
   std::vector<int> ListLostMachines();  // As the log has them.
 
  private:

@@ -52,9 +52,7 @@ std::optional<std::string> FindUnexpectedChange(const std::vector<std::string>& 
   return std::nullopt;
 }
 
-TopicOptions DrawTopicOptions(SimulatedCluster& cluster, const LogicalPlan& plan, int table_index,
-                              bool has_punctual_input) {
-  Scheduler& scheduler = cluster.scheduler();
+TopicOptions DrawTopicOptions(Scheduler& scheduler, const LogicalPlan& plan, int table_index, bool has_punctual_input) {
   TopicOptions options{scheduler.DrawChoice<uint32_t>({1, 2, 3, 7}), scheduler.DrawChance(0.5)};
   options.is_keyed |= IsUpdatedSink(plan, table_index);
   const std::vector<const LogicalNode*> branches = ListSinkBranches(plan, table_index);
@@ -67,7 +65,6 @@ TopicOptions DrawTopicOptions(SimulatedCluster& cluster, const LogicalPlan& plan
   if (std::ranges::any_of(branches, [](const LogicalNode* node) { return IsStateful(*node); })) return options;
   options.keeps_input_order = branches.size() == 1;
   if (has_punctual_input) options.max_disorder_ms = 1000;
-  options.has_clock_error = [&cluster] { return cluster.IsMedianClockAhead(); };
   return options;
 }
 
@@ -111,7 +108,7 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
       table.options["sink.rolling-policy.rollover-interval"] = {"2 s"};
     OptionReader table_options(table);
     const bool is_file_sink = table_options.FindString("connector") == "filesystem" && scheduler.DrawChance(0.3);
-    const TopicOptions topic_options = DrawTopicOptions(cluster_, workload_.plan, table_index, is_punctual);
+    const TopicOptions topic_options = DrawTopicOptions(scheduler, workload_.plan, table_index, is_punctual);
     std::shared_ptr<const Sink> sink =
         is_file_sink ? CreateFileSinkOnStore(table_options,
                                              cluster_.storage().OpenStore(fmt::format("{}-{}", name(), table_index)))

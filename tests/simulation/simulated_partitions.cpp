@@ -81,8 +81,7 @@ std::optional<std::string> SimulatedPartitions::AppendRows(std::string_view segm
     staged_bytes_ += bytes.substr(0, bytes.size() - reader.remaining().size());
 
     Partition& partition = partitions_[index];
-    if (options_.max_disorder_ms && key.rank + *options_.max_disorder_ms < partition.max_rank &&
-        !(options_.has_clock_error && options_.has_clock_error()))
+    if (options_.max_disorder_ms && key.rank + *options_.max_disorder_ms < partition.max_rank)
       return fmt::format("output partition {} has rank {} after rank {}", index, key.rank, partition.max_rank);
     partition.max_rank = std::max(partition.max_rank, key.rank);
     const int64_t last_position = std::exchange(partition.last_positions[key.partition_id], key.position);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,8 +19,6 @@ struct TopicOptions {
   // How far a row's rank may be below that of an earlier row of its partition.
   std::optional<int64_t> max_disorder_ms;
   bool keeps_input_order = false;  // The rows of one input partition must be in the order of their positions.
-  // If set and true, `max_disorder_ms` does not apply: that error adds to a backlog's disorder (docs/kafka.md).
-  std::function<bool()> has_clock_error;
 };
 
 // In a case with an updating query, the columns whose names start with "value_" follow the key. Other rows are keys.

@@ -1,0 +1,22 @@
+"""Simulated schedules that show an open bug. A change of the protocol alters them, so a pass is no proof of a fix."""
+
+import subprocess
+
+from known_bugs import mark_known_bug
+from lockstep_command import BINARY, PROJECT_ROOT
+
+
+def run_schedule(seed, *arguments):
+    command = [BINARY.with_name("simulate"), f"--seed={seed}", "--count=1", *arguments]
+    result = subprocess.run(command, cwd=PROJECT_ROOT, capture_output=True, text=True, timeout=600)
+    assert result.returncode == 0, result.stdout
+
+
+@mark_known_bug(474, is_deterministic=False)
+def test_cluster_version_waits_for_a_rejoining_node():
+    run_schedule(9148246, "--kind=upgrade")
+
+
+@mark_known_bug(475, is_deterministic=False)
+def test_output_keeps_its_order_when_one_of_two_clocks_is_ahead():
+    run_schedule(66, "tests/simulation/stateless_copy")
