@@ -48,14 +48,19 @@ void AppendSnapshot(const Runs& runs, bool copies_objects, std::vector<StateBloc
 }
 
 template <typename Runs>
-Runs RestoreRuns(std::vector<StateBlock> blocks, KeyGroupRange key_groups,
-                 const std::shared_ptr<PageAllocator>& pages) {
-  Runs runs(pages);
+void RestoreBlocks(std::vector<StateBlock> blocks, KeyGroupRange key_groups, Runs& runs) {
   for (StateBlock& block : blocks) {
     ByteReader header(block.header);
     block.key_groups = key_groups;
     runs.Restore(header, block);
   }
+}
+
+template <typename Runs>
+Runs RestoreRuns(const std::vector<StateBlock>& blocks, KeyGroupRange key_groups,
+                 const std::shared_ptr<PageAllocator>& pages) {
+  Runs runs(pages);
+  RestoreBlocks(blocks, key_groups, runs);
   return runs;
 }
 
@@ -152,6 +157,102 @@ TEST(KeyedRunsTest, ProbesEqualAModelThroughMergesExpiryAndRescaling) {
     }
   }
   EXPECT_GT(match_count, 100000);
+}
+
+// Applies random calls to a KeyedRuns, and compares it with a map. The keys are divided evenly among former owners.
+class RestoreModel {
+ public:
+  static constexpr uint32_t kOwnerCount = 4;
+
+  explicit RestoreModel(uint64_t seed) : random_(seed), lifetime_(seed % 3 == 0 ? 200 : 100000) {
+    for (uint64_t number = 0; number < 400; ++number)
+      owned_numbers_[FindShard(HashKeyNumber(number), kOwnerCount)].push_back(number);
+  }
+
+  uint32_t DrawBelow(size_t bound) { return random_() % bound; }
+
+  // Adds a run with keys of `owners`, and may leave a merge unfinished.
+  void FlushEntries(std::span<const uint32_t> owners, KeyedRuns& runs) {
+    EntryBuffer entries;
+    for (uint32_t count = 1 + DrawBelow(40); count > 0; --count) {
+      const std::vector<uint64_t>& numbers = owned_numbers_[owners[DrawBelow(owners.size())]];
+      const uint64_t number = numbers[DrawBelow(numbers.size())];
+      const ModelEntry& entry = entries_[number].emplace_back(
+          ModelEntry{0, clock_ + lifetime_, std::to_string(random_()) + std::string(DrawBelow(1000), 'v')});
+      entries.AddEntry({HashKeyNumber(number), entry.time, entry.expiry_time, std::to_string(number), entry.value});
+    }
+    runs.AddRun(entries);
+    runs.AdvanceExpiry(clock_ += DrawBelow(3));
+    runs.ContinueMerges(DrawBelow(12));
+  }
+
+  void CheckProbes(std::span<const uint32_t> owners, KeyedRuns::Kind kind, KeyedRuns& runs) {
+    for (const uint32_t owner : owners) {
+      for (const uint64_t number : owned_numbers_[owner]) {
+        const std::string key = std::to_string(number);
+        const RunProbe probe{.hash = HashKeyNumber(number), .key = key, .clock = clock_};
+        const auto add_value = [&](std::string_view value, std::vector<std::string>& values) {
+          if (kind == KeyedRuns::Kind::kReplace) values.clear();
+          values.emplace_back(value.substr(0, value.find('v')));
+        };
+        std::vector<std::string> expected;
+        for (const ModelEntry& entry : entries_[number]) {
+          if (entry.expiry_time > clock_) add_value(entry.value, expected);
+        }
+        std::vector<std::string> probed;
+        runs.ProbeKeys({&probe, 1}, [&](size_t /*index*/, const RunEntry& entry) { add_value(entry.value, probed); });
+        ASSERT_EQ(probed, expected) << "key " << key;
+      }
+    }
+  }
+
+ private:
+  std::mt19937_64 random_;
+  int64_t lifetime_;
+  int64_t clock_ = 0;
+  std::array<std::vector<uint64_t>, kOwnerCount> owned_numbers_;
+  std::map<uint64_t, std::vector<ModelEntry>> entries_;
+};
+
+// An operator flushes, probes and merges while it restores one owner's table, before it receives the next owner's runs.
+TEST(KeyedRunsTest, ProbesEqualAModelWithChangesBetweenRestoredOwners) {
+  constexpr uint32_t kOwnerCount = RestoreModel::kOwnerCount;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RestoreModel model(seed);
+    const auto pages = CreatePages(seed % 5 == 0 ? 0 : 1 << 20);
+    const auto kind = seed % 2 == 0 ? KeyedRuns::Kind::kAppend : KeyedRuns::Kind::kReplace;
+    std::array<std::vector<StateBlock>, kOwnerCount> snapshots;
+    for (uint32_t owner = 0; owner < kOwnerCount; ++owner) {
+      KeyedRuns runs(pages, kind);
+      for (uint32_t count = model.DrawBelow(90); count > 0; --count) model.FlushEntries({&owner, 1}, runs);
+      AppendSnapshot(runs, /*copies_objects=*/model.DrawBelow(2) == 0, snapshots[owner]);
+    }
+
+    KeyedRuns runs(pages, kind);
+    std::vector<uint32_t> owners;  // Sorted and adjacent.
+    while (owners.size() < kOwnerCount) {
+      const uint32_t owner = model.DrawBelow(kOwnerCount);
+      if (!owners.empty() && owner + 1 != owners.front() && owner != owners.back() + 1) continue;
+      owners.insert(std::ranges::lower_bound(owners, owner), owner);
+      RestoreBlocks(snapshots[owner], {}, runs);
+      for (uint32_t count = model.DrawBelow(12); count > 0; --count) {
+        model.FlushEntries(owners, runs);
+        if (model.DrawBelow(8) == 0) model.CheckProbes(owners, kind, runs);
+      }
+    }
+    runs.ContinueMerges(1000000);
+    model.CheckProbes(owners, kind, runs);
+  }
+}
+
+TEST(KeyedRunsTest, RestoreRejectsHashesOfChangedRuns) {
+  const auto pages = CreatePages(0);
+  KeyedRuns runs(pages);
+  AddKeys(0, 100, kMaxWatermark, runs);
+  std::vector<StateBlock> blocks;
+  AppendSnapshot(runs, /*copies_objects=*/false, blocks);
+  EXPECT_THROW(RestoreBlocks(blocks, {}, runs), InternalError);
 }
 
 TEST(KeyedRunsTest, ExpiryBoundsTheSizeAndEachEntryIsWrittenThreeTimes) {

@@ -32,6 +32,9 @@ struct StoredSlice {
 
 void AppendSegments(SegmentWriter&& writer, HashRun& run) {
   for (const SegmentPtr& segment : std::move(writer).FinishSegments()) {
+    LOCKSTEP_CHECK(run.empty() || run.back().last_hash <= segment->info().first_hash,
+                   "a segment from hash {:x} is appended to a run that ends at {:x}", segment->info().first_hash,
+                   run.back().last_hash);
     run.push_back({segment, segment->info().first_hash, segment->info().last_hash});
   }
 }
@@ -208,6 +211,8 @@ void KeyedRuns::FinishChange() {
       LOCKSTEP_CHECK(previous_hash <= slice.first_hash && slice.first_hash <= slice.last_hash,
                      "a slice from hash {:x} to {:x} follows {:x}", slice.first_hash, slice.last_hash, previous_hash);
       previous_hash = slice.last_hash;
+      min_changed_hash_ = std::min(min_changed_hash_, slice.first_hash);
+      max_changed_hash_ = std::max(max_changed_hash_, slice.last_hash);
       AddToTotals(slice);
     }
   });
@@ -244,6 +249,11 @@ void KeyedRuns::Restore(ByteReader& header, const StateBlock& block) {
   const uint64_t first_hash = std::max(stored.first_hash, uint64_t{block.key_groups.begin} << (64 - kKeyGroupBits));
   const uint64_t last_hash = std::min(stored.last_hash, (uint64_t{block.key_groups.end} << (64 - kKeyGroupBits)) - 1);
   if (first_hash > last_hash) return;
+  LOCKSTEP_CHECK(last_hash < min_changed_hash_ || first_hash > max_changed_hash_,
+                 "hashes {:x} to {:x} are restored after a change of the runs with hashes {:x} to {:x}", first_hash,
+                 last_hash, min_changed_hash_, max_changed_hash_);
+  // The slice may join the inputs or the output of a merge, or a run after its output. A later merge takes the rest.
+  for (Tier& tier : tiers_) tier.is_merging = false;
   tiers_.resize(std::max<size_t>(tiers_.size(), stored.tier_index + 1));
   std::deque<HashRun>& runs = tiers_[stored.tier_index].runs;
   runs.resize(std::max<size_t>(runs.size(), stored.run_index + 1));

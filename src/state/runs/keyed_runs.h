@@ -53,13 +53,16 @@ class KeyedRuns {
 
   void Snapshot(const SegmentSink& add_segment) const;
 
-  // `header` is at the start of what Snapshot gave for `block`. The blocks of one snapshot come in their order.
+  // `header` is at the start of what Snapshot gave for `block`. The blocks of one snapshot come in their order, with no
+  // other non-const call between them. Any call may precede the next snapshot, whose hashes must then be all below or
+  // all above the present ones. It ends the merges in progress.
   void Restore(ByteReader& header, const StateBlock& block);
 
  private:
   struct Tier {
     std::deque<HashRun> runs;  // From the oldest.
     // The first kMergeFanIn runs are being merged into the last run of the next tier, which has the lower hashes.
+    // Nothing else adds a slice to these runs, or a run to the next tier.
     bool is_merging = false;
   };
 
@@ -82,6 +85,9 @@ class KeyedRuns {
   int64_t clock_ = kMinWatermark;
   int64_t merge_credit_ = 0;  // In entries.
   bool has_unloaded_segments_ = false;
+  // The range of hashes in which the runs may have other indexes than in a snapshot.
+  uint64_t min_changed_hash_ = UINT64_MAX;
+  uint64_t max_changed_hash_ = 0;
 
   size_t merge_step_count_ = 0;  // Since the following totals were computed.
   size_t slice_count_ = 0;
