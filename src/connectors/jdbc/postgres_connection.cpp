@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <re2/re2.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -51,9 +52,10 @@ class PostgresConnection::Pool {
   static Pool& FindOrCreatePool(const PostgresEndpoint& endpoint) {
     static std::mutex mutex;
     // Blocking threads may outlive static destructors.
-    static auto& pools = *new std::map<decltype(endpoint.parameters), Pool>();
+    static auto& pools = *new std::map<std::pair<pid_t, decltype(endpoint.parameters)>, Pool>();
     const std::scoped_lock lock(mutex);
-    return pools[endpoint.parameters];
+    // A forked node must neither use nor finish the sessions of its parent.
+    return pools[{::getpid(), endpoint.parameters}];
   }
 
   bool TryAcquireSlot(std::chrono::milliseconds timeout) {

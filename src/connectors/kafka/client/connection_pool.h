@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <chrono>
 #include <condition_variable>
 #include <functional>
@@ -18,9 +20,13 @@ struct BrokerSession {
   BrokerSession(const BrokerAddress& address, std::chrono::milliseconds timeout, int cancellation_descriptor)
       : socket(address, timeout, cancellation_descriptor) {}
 
-  bool IsUsable() const { return std::chrono::steady_clock::now() < expiry_time && !socket.IsClosedByPeer(); }
+  // A forked node inherits the pool, and would read the responses to its siblings' requests.
+  bool IsUsable() const {
+    return process_id == ::getpid() && std::chrono::steady_clock::now() < expiry_time && !socket.IsClosedByPeer();
+  }
 
   BrokerSocket socket;
+  const pid_t process_id = ::getpid();
   std::map<int16_t, std::pair<int16_t, int16_t>> version_ranges;  // By API key.
   std::chrono::steady_clock::time_point expiry_time = std::chrono::steady_clock::time_point::max();
   std::chrono::steady_clock::time_point last_response_time;
