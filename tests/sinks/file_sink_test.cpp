@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/bytes.h"
 #include "connectors/sink_committer.h"
 #include "connectors/sink_reader.h"
+#include "plan/partition_keys.h"
 #include "store/directory_store.h"
 #include "store/volatile_file_system.h"
 
@@ -117,6 +119,35 @@ TEST_F(FileSinkTest, APathWithoutACommitLogGetsOneFromItsFiles) {
   EXPECT_TRUE(Claim("job", 9).has_rows);
   store_->Delete("part-job-000000000009-0-0.csv");
   EXPECT_THAT([&] { Claim("job", 8); }, ThrowsMessage<JobError>(HasSubstr("would repeat rows")));
+}
+
+TEST_F(FileSinkTest, ARepublishedPartitionDoesNotRollTheOthers) {
+  TableDefinition table = table_;
+  table.physical_columns.push_back({"dt", {TypeKind::kString}});
+  table.options.insert({{GetPartitionKeyOption(0), {"dt"}},
+                        {"sink.rolling-policy.rollover-interval", {"1 h"}},
+                        {"sink.partition-commit.policy.kind", {"success-file"}},
+                        {"sink.partition-commit.trigger", {"partition-time"}}});
+  OptionReader options(table);
+  const std::shared_ptr<const Sink> sink = CreateFileSinkOnStore(options, store_);
+  const SinkCommitter& committer = sink->GetCommitter();
+  const auto publisher = committer.CreatePublisher({"job", 0, [] {}, {}, committer.Claim({.job_id = "job"}).id});
+  const auto publish = [&](uint64_t checkpoint_id, std::string_view directory) {
+    std::string staged_bytes;
+    ByteWriter writer(staged_bytes);
+    writer.WriteString(directory);
+    writer.WriteString(fmt::format("{}\n", checkpoint_id));
+    publisher->Publish({checkpoint_id, {[&] { return staged_bytes; }}});
+  };
+  publish(1, "dt=1970-01-01/");
+  EXPECT_TRUE(committer.FinalizeOutput({.job_id = "job", .checkpoint_id = 1, .watermark = 1}));
+  store_->Delete("dt=1970-01-01/_SUCCESS");  // As after a kill between the roll and the success file.
+  publish(1, "dt=1970-01-01/");
+  publish(2, "dt=1970-01-02/");
+  EXPECT_FALSE(committer.FinalizeOutput({.job_id = "job", .checkpoint_id = 2, .watermark = 1}));
+  EXPECT_TRUE(store_->Read("dt=1970-01-01/_SUCCESS"));
+  EXPECT_EQ(store_->List("dt=1970-01-01/part-", "").size(), 1);
+  EXPECT_THAT(store_->List("dt=1970-01-02/", ""), testing::IsEmpty());
 }
 
 TEST_F(FileSinkTest, RollingIgnoresRepublishedFilesAndOtherBranches) {

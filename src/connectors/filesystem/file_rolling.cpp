@@ -29,6 +29,10 @@ std::string GetPendingRecordKey(uint64_t checkpoint_id, const std::string& pendi
                      XXH3_64bits(pending_key.data(), pending_key.size()));
 }
 
+std::string GetVisibleDirectory(const std::string& pending_key) {
+  return GetKeyDirectory(pending_key).substr(kPendingFilePrefix.size());
+}
+
 std::string ComputeChecksumSuffix(std::span<const std::string_view> parts) {
   XXH3_state_t state;
   XXH3_64bits_reset(&state);
@@ -52,6 +56,14 @@ std::vector<ObjectInfo> RemoveReplacedFiles(std::vector<ObjectInfo> files) {
     kept_files.push_back(std::move(file));
   }
   return kept_files;
+}
+
+// A recovery can make a partition due again after its roll. Another roll would only split the other partitions' files.
+bool HasPendingFile(std::span<const DuePartition> partitions, const std::vector<ObjectInfo>& pending_files) {
+  std::set<std::string> directories;
+  for (const ObjectInfo& file : pending_files) directories.insert(GetVisibleDirectory(file.key));
+  return std::ranges::any_of(partitions,
+                             [&](const DuePartition& partition) { return directories.contains(partition.directory); });
 }
 
 // A store reads the whole mapping in one call, which would make all of it resident.
@@ -80,7 +92,7 @@ class FileRoller {
         store_(*options.store),
         log_(store_, kRollPrefix) {}
 
-  bool Run(bool is_forced) {
+  RollOutcome Run(std::span<const DuePartition> due_partitions) {
     if (const std::optional<NumberedEntry> entry = log_.ReadLastEntry()) AdoptEntry(*entry);
     while (true) {
       if (!state_.files.empty()) {
@@ -90,11 +102,13 @@ class FileRoller {
       }
       const std::vector<ObjectInfo> pending_files = CollectPendingFiles();
       CheckPendingRecords(pending_files);
-      if (pending_files.empty()) return true;  // A pending file is deleted only after its rows are visible.
+      // A pending file is deleted only after its rows are visible.
+      if (pending_files.empty()) return RollOutcome::kAllVisible;
       // This follows the listing, so that no listed file is of another copy of the job.
-      if (!ContainsLastFileCommit(store_, output_.history)) return false;
+      if (!ContainsLastFileCommit(store_, output_.history)) return RollOutcome::kOtherBranch;
       const auto [roll, has_full_file] = PlanRoll(pending_files);
       const int64_t age_ms = state_.pending_since_ms == 0 ? 0 : output_.wall_time_ms - state_.pending_since_ms;
+      const bool is_forced = output_.is_last || HasPendingFile(due_partitions, pending_files);
       // A negative age comes from a clock that was ahead, so the true one is unknown.
       if (is_forced || has_full_file || age_ms < 0 || age_ms >= policy_.rollover_interval_ms) {
         AdoptEntry(log_.AppendEntry(sequence_, roll));
@@ -102,7 +116,7 @@ class FileRoller {
       }
       if (state_.pending_since_ms == 0)
         log_.AppendEntry(sequence_, RollState{state_.checkpoint_id, output_.wall_time_ms});
-      return false;
+      return RollOutcome::kDuePartitionsVisible;
     }
   }
 
@@ -207,10 +221,9 @@ class FileRoller {
     const std::jthread evictor =
         size > kMaxResidentSpoolBytes ? std::jthread(EvictMappedPages, mapping, size) : std::jthread();
     const std::string_view parts[] = {{static_cast<const char*>(mapping), size}};
-    const std::string key =
-        fmt::format("{}{}0-{}{}.{}", GetKeyDirectory(input_key).substr(kPendingFilePrefix.size()),
-                    GetPartFilePrefix(output_.job_id, state_.checkpoint_id), file_index,
-                    ReadFileTag(store_, directory_).GetText(state_.checkpoint_id), options_.extension);
+    const std::string key = fmt::format(
+        "{}{}0-{}{}.{}", GetVisibleDirectory(input_key), GetPartFilePrefix(output_.job_id, state_.checkpoint_id),
+        file_index, ReadFileTag(store_, directory_).GetText(state_.checkpoint_id), options_.extension);
     CreateOrCompareFile(
         store_, options_.description, ResolveSharedFileKey(store_, key, state_.checkpoint_id, parts), parts, [&] {
           output_.confirm_ownership();
@@ -247,9 +260,9 @@ void CreatePendingFile(const FileSinkOptions& options, uint64_t checkpoint_id, c
   CreateObject(*options.store, GetPendingRecordKey(checkpoint_id, pending_key), pending_key);
 }
 
-bool RollFiles(const FileSinkOptions& options, const DirectoryIdentity& directory, const PublishedOutput& output,
-               bool is_forced) {
-  return FileRoller(options, directory, output).Run(is_forced);
+RollOutcome RollFiles(const FileSinkOptions& options, const DirectoryIdentity& directory, const PublishedOutput& output,
+                      std::span<const DuePartition> due_partitions) {
+  return FileRoller(options, directory, output).Run(due_partitions);
 }
 
 std::vector<ObjectInfo> ListUnrolledFiles(ObjectStore& store, const std::string& job_id) {

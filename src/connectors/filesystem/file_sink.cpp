@@ -99,11 +99,12 @@ class FileCommitter final : public SinkCommitter {
     std::vector<DuePartition> due_partitions;
     if (options_->commit_policy) due_partitions = FindDuePartitions(*store_, *options_->commit_policy, output);
     if (!due_partitions.empty() && !ContainsLastFileCommit(*store_, output.history)) return false;
-    if (directory->rolls_files && !RollFiles(*options_, *directory, output, output.is_last || !due_partitions.empty()))
-      return false;
-    RecordPublishedCheckpoint(*store_, output);
+    const RollOutcome outcome =
+        directory->rolls_files ? RollFiles(*options_, *directory, output, due_partitions) : RollOutcome::kAllVisible;
+    if (outcome == RollOutcome::kOtherBranch) return false;
+    if (outcome == RollOutcome::kAllVisible) RecordPublishedCheckpoint(*store_, output);
     for (const DuePartition& partition : due_partitions) CommitPartition(*store_, *options_->commit_policy, partition);
-    return true;
+    return outcome == RollOutcome::kAllVisible;
   }
 
   void PublishCompleteness(const CompletenessMarker& marker) const override { WriteFileMarker(*options_, marker); }

@@ -31,6 +31,9 @@ from kafka_jobs import (
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from server_process import wait_until
 
+MAX_APPEND_DELAY_SECONDS = 1  # The default of 'scan.order.max-append-delay'.
+TICK_SECONDS = 0.2  # The default of 'pipeline.auto-watermark-interval'.
+
 pytestmark = pytest.mark.xdist_group("kafka_sink")
 
 PRODUCER_FENCED = 90
@@ -95,15 +98,28 @@ def test_windows_equal_the_reference_through_kills(kafka, driver, tmp_path):
     }
     sink_columns = "window_start TIMESTAMP(3), user_id INT, total DOUBLE"
     write_job(tmp_path, source, get_table_options(kafka, output_topic), columns, sink_columns, query)
+    stalled_ticks = set()
+
+    def produce_events(indexes):
+        start_time = time.time()
+        driver.produce(topic, map(make_event, indexes))
+        if (end_time := time.time()) - start_time > MAX_APPEND_DELAY_SECONDS:
+            stalled_ticks.update(range(int(start_time / TICK_SECONDS), int(end_time / TICK_SECONDS) + 1))
+
     for start in range(0, 70000, 7000):
         with RunningJob(tmp_path, "--nodes", generator.choice([1, 3])):
             for step in range(start, start + 7000, 700):
-                driver.produce(topic, map(make_event, range(step, step + 700)))
+                produce_events(range(step, step + 700))
                 time.sleep(generator.uniform(0, 0.15))
     assert driver.consume(output_topic, "read_uncommitted")
-    driver.produce(topic, map(make_event, range(70000, 80000)))
+    produce_events(range(70000, 80000))
     run_job(tmp_path)
-    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    # The reference replays only the clock raises to a time at which the test itself found the broker stalled.
+    overrides = run_lockstep(tmp_path, "audit", "job.sql", "--overrides").stdout.splitlines()
+    raises = [entry for entry in map(json.loads, overrides) if entry.get("kind") == "raise_clock"]
+    expected_raises = [entry for entry in raises if entry["step"]["tick"] in stalled_ticks]
+    (tmp_path / "overrides.jsonl").write_text("".join(json.dumps(entry) + "\n" for entry in expected_raises))
+    run_lockstep(tmp_path, "reference", "job.sql", "--overrides", "overrides.jsonl", "--output-directory", "expected")
     rows = sorted(message.value.encode() for message in driver.consume(output_topic))
     assert rows == read_committed_rows(tmp_path / "expected")["results"]
     markers = {message.key: json.loads(message.value) for message in driver.consume(f"_lockstep.{output_topic}")}

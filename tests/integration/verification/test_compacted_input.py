@@ -1,5 +1,7 @@
 """A replay notices the records that compaction has removed since the job read them, and no other gaps."""
 
+import uuid
+
 import pytest
 from background_process import RunningJob
 from compacted_topics import COMPACTION_SETTINGS
@@ -25,13 +27,16 @@ class KeyedTopic:
         messages = [Message(format_event(time), key=key or str(time)) for time in seconds]
         self._driver.produce(self.name, messages, **options)
 
-    def remove_first_record(self, last_seconds):
-        """The broker compacts only closed segments, so this repeats the record at `last_seconds`."""
+    def remove_record(self, last_seconds, offset=0):
+        """The broker compacts only closed segments, so this repeats the record at `last_seconds`.
+
+        Each repetition has its own key. Otherwise, the cleaner's timing would decide which of them leave gaps.
+        """
         self._driver.change_topic_settings(self.name, {"cleanup.policy": "compact"})
 
         def is_compacted():
-            self.produce_seconds([last_seconds], key="filler")
-            return self._driver.consume(self.name)[0].offset > 0
+            self.produce_seconds([last_seconds], key=uuid.uuid4().hex)
+            return all(message.offset != offset for message in self._driver.consume(self.name))
 
         wait_until(is_compacted, "compaction")
 
@@ -53,7 +58,7 @@ def test_no_replay_accepts_a_topic_that_was_compacted_after_the_job_read_it(kafk
     add_settings(topic.write_job(tmp_path, SESSIONS) / "job.sql", until=20)
     run_job(tmp_path)
     overrides = export_overrides(tmp_path)
-    topic.remove_first_record(29)
+    topic.remove_record(29)
     cause = "has only 26 of the 30 rows"
 
     for command in ("run", "reference"):
@@ -71,13 +76,17 @@ def test_no_replay_accepts_a_topic_that_was_compacted_after_the_job_read_it(kafk
     assert read_file_rows(tmp_path) == []
 
 
-@pytest.mark.parametrize("cause", ["transactions", "compaction"])
+@pytest.mark.parametrize("cause", ["transactions", "compaction", "inner_compaction"])
 def test_gaps_that_the_job_saw_too_are_no_loss(cause, kafka, driver, tmp_path):
     topic = KeyedTopic(kafka, driver)
     if cause == "compaction":
         topic.produce_seconds(range(5), key="repeated")
-        topic.remove_first_record(29)
+        topic.remove_record(29)
         driver.change_topic_settings(topic.name, {"cleanup.policy": "delete"})
+    elif cause == "inner_compaction":
+        topic.produce_seconds(range(5))
+        topic.produce_seconds(range(5, 10), key="repeated")
+        topic.remove_record(29, offset=8)
     else:
         for start, outcome in [(0, "commit"), (10, "abort"), (20, "commit")]:
             topic.produce_seconds(range(start, start + 10), settings={"transactional.id": topic.name}, outcome=outcome)
@@ -94,7 +103,7 @@ def test_a_range_after_the_removed_records_can_be_verified(kafka, driver, tmp_pa
     record_positions(topic.write_job(tmp_path, options={}), 14)
     topic.produce_seconds(range(15, 45))
     run_until_watermark(tmp_path, 44)
-    topic.remove_first_record(44)
+    topic.remove_record(44)
     assert "cannot decide" in verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
     assert "verified: 2 committed rows" in verify_job(tmp_path, "--from", format_time(20))
 
@@ -105,7 +114,7 @@ def test_a_backfill_that_has_missed_removed_records_fails_at_its_end(kafka, driv
     topic.produce_seconds(range(30), key="repeated")
     run_job(topic.write_job(tmp_path))
     option, path = export_overrides(tmp_path)
-    topic.remove_first_record(29)
+    topic.remove_record(29)
     backfill = topic.write_job(tmp_path / "backfill", options={})
     (backfill / "uncounted.jsonl").write_text(path.read_text().replace("row_counts", "ignored"))
     run_until_watermark(backfill, 29, option, "uncounted.jsonl")

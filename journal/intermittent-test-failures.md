@@ -1,0 +1,43 @@
+# Three tests that failed now and then
+
+Each had failed once. One cause was in the product and two were in the tests.
+
+## A third file in a rolled partition
+
+`test_a_success_file_marks_a_whole_partition_through_kills[rolling]` found 3 files in an hour, where 2 are expected: one from the
+roll before the previous hour's success file, and one from the roll before its own.
+
+Any due partition forced a roll of all partitions. A partition is due a second time if the leader is killed between the roll and the
+deletion of its marks, or if a recovery publishes its checkpoint again. The second roll then had nothing of that partition, and only
+split the next one. No row was affected.
+
+Raising the test's limit to 3 would have hidden a small file for each recovery. Now a due partition forces a roll only if it has a
+pending file. `FileSinkTest.ARepublishedPartitionDoesNotRollTheOthers` plays that sequence. The failed run's files were not kept, so
+it is the only cause that reading the code gave, and not one that was seen in that run.
+
+## Other DOUBLE bits than the reference's
+
+`test_windows_equal_the_reference_through_kills` failed at a load average of 200. Its job had two `raise_clock` overrides, and the
+test ran the reference without any.
+
+Pausing the broker for 1.8 s in ten of the test's produce calls reproduces it: the job records 80 raises, one for each pause and
+partition, and the rows differ from those of the reference without overrides. That is the documented behaviour for records that were
+unreadable for longer than `scan.order.max-append-delay`.
+
+| Option | Result |
+|---|---|
+| Replay all overrides | Not tried: it would accept a wrong raise, which the old test could find. |
+| Set a long append delay | Not tried: no step would pass a quiet partition, so the test would cover less. |
+| Replay the raises of records whose own produce call took over 1 s | My first guess. It explained 56 of 80 raises, and the rows still differed. A record that was appended just before the pause is unreadable too. |
+| Replay the raises to a tick during a produce call that took over 1 s | 80 of 80 in each of three runs, with equal rows. Chosen. |
+
+Without such a call, the comparison is the old one.
+
+## A gap in a compacted topic
+
+`test_gaps_that_the_job_saw_too_are_no_loss[compaction]` produced records with one key until the broker had compacted the log, and
+then set the policy back to `delete`. If the cleaner ran after several of them, it removed some, and left a gap inside the log. The
+job failed there, as it must in a topic that is not compacted.
+
+Those records now have unique keys, so the only gap is the intended one. The passing runs had therefore only had a gap at the start
+of the log. The new case `inner_compaction` covers a gap inside it.
