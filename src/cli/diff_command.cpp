@@ -38,6 +38,14 @@ void PrintDifference(const std::string& sink_name, const RowComparison& comparis
   }
 }
 
+// Parquet files with different bytes can have the same rows, and only the job declares how to compare those.
+void RefuseParquetFiles(const std::vector<std::filesystem::path>& paths) {
+  for (const std::filesystem::path& path : paths) {
+    if (path.extension() != ".parquet") continue;
+    throw PlanError("'{}' has no lines to compare; use 'lockstep diff JOB.sql DIRECTORY --all-windows'", path.string());
+  }
+}
+
 void CompareDirectories(const DiffArguments& arguments) {
   SinkFiles files;
   for (const int side : {0, 1}) AddCommittedFiles(std::filesystem::canonical(arguments.paths[side]), side, files);
@@ -48,6 +56,7 @@ void CompareDirectories(const DiffArguments& arguments) {
         CompareRows(CreateLineScanner(paths[0]), CreateLineScanner(paths[1]), arguments.max_row_count);
     row_count += comparison.left_row_count;
     if (comparison.IsEqual()) continue;
+    for (const int side : {0, 1}) RefuseParquetFiles(paths[side]);
     ++different_sink_count;
     PrintDifference(sink_name, comparison);
   }

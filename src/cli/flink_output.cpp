@@ -13,6 +13,7 @@
 #include "connectors/sink_reader.h"
 #include "formats/bulk_format.h"
 #include "plan/option_reader.h"
+#include "reference/driver/output_writer.h"
 #include "store/object_store.h"
 
 namespace lockstep {
@@ -28,6 +29,10 @@ RowScanner CreateFileScanner(const TableDefinition& sink, std::vector<std::files
   if (layout.bulk_format) {
     return [layout, paths = std::move(paths)](const TextConsumer& consume) {
       for (const std::filesystem::path& path : paths) {
+        if (path.filename() == kReferenceFileName) {  // Already in the text format.
+          CreateLineScanner({path})(consume);
+          continue;
+        }
         const std::string content = OpenObjectStore(path.parent_path())->Read(path.filename()).value_or("");
         layout.bulk_format->ReadFileRows(path.native(), content, consume);
       }

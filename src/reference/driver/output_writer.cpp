@@ -74,7 +74,7 @@ class PublishingWriter final : public OutputWriter {
 class DirectoryWriter final : public OutputWriter {
  public:
   DirectoryWriter(const Sink& sink, const std::filesystem::path& directory)
-      : sink_(sink), path_(directory / "part-reference") {
+      : sink_(sink), path_(directory / kReferenceFileName) {
     std::filesystem::create_directories(directory);
     file_.open(path_, std::ios::binary);
     ThrowIfFailed();

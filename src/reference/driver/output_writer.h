@@ -37,7 +37,9 @@ class PublishingJob {
   std::map<std::optional<uint64_t>, std::shared_ptr<Destination>> destinations_;  // By ClaimedDestination::id.
 };
 
-// Writes each row's payload as a line of one file in `directory` instead, and replaces that file if it exists.
+inline constexpr const char* kReferenceFileName = "part-reference";
+
+// Writes each row's payload as a line of kReferenceFileName in `directory` instead, and replaces an existing file.
 std::unique_ptr<OutputWriter> CreateDirectoryWriter(const Sink& sink, const std::filesystem::path& directory);
 
 }  // namespace lockstep

@@ -100,3 +100,16 @@ def test_value_that_no_file_can_hold_is_reported(tmp_path, column_type, expressi
         WITH ('connector' = 'filesystem', 'path' = 'output', 'format' = 'parquet');
         INSERT INTO copied SELECT {expression} FROM notes;""")
     assert expected_error in run_lockstep(tmp_path, "run", "job.sql", expected_status=expected_status).stderr
+
+
+def test_diff_compares_the_sinks_with_the_output_directory_of_the_reference(tmp_path):
+    run_lockstep(prepare_job(CASE_DIRECTORY, tmp_path), "run", "job.sql", "--parallelism", 2)
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "reference")
+    assert "equal: " in run_lockstep(tmp_path, "diff", "job.sql", "reference", "--all-windows").stdout
+    refusal = run_lockstep(tmp_path, "diff", "reference", "output", expected_status=REFUSED_STATUS).stderr
+    assert "lockstep diff JOB.sql DIRECTORY" in refusal
+
+    path = tmp_path / "reference/micros/part-reference"
+    path.write_bytes(path.read_bytes().split(b"\n", 1)[1])
+    result = run_lockstep(tmp_path, "diff", "job.sql", "reference", "--all-windows", expected_status=1)
+    assert " 1 differences" in result.stdout
