@@ -567,6 +567,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
         .start_positions = FindStartPositions(plan, job.manifest.spec()),
         .thread_count = pass.is_sampled ? CountSampleReaders(options, queries.size()) : options.thread_count};
     reference.decoding_thread_count = options.thread_count / reference.thread_count;
+    reference.is_drained = is_published;
     reference.consume_late_record = [&](const LateRecord& record) {
       if (!record.depends_on_override) return;
       const std::lock_guard lock(late_record_mutex);

@@ -86,9 +86,13 @@ std::vector<int> OperatorTree::ListLeavesOfStatefulAncestor(int leaf_index) cons
 int64_t OperatorTree::GetBranchWatermark(int leaf_index) const {
   const std::vector<int> ancestors = ListStatefulAncestors(leaf_index);
   const int node_index = ancestors.empty() ? leaf_node_indexes_[leaf_index] : ancestors.back();
-  const int64_t watermark = nodes_[node_index].output_watermark;
-  return has_regular_join_ ? std::max(watermark, FindLeadingWatermark(node_index, /*feeds_regular_join=*/false))
-                           : watermark;
+  return nodes_[node_index].output_watermark;
+}
+
+int64_t OperatorTree::FindJoinedResultWatermark(int leaf_index) const {
+  if (!has_regular_join_) return kMinWatermark;
+  const std::vector<int> ancestors = ListStatefulAncestors(leaf_index);
+  return ancestors.empty() ? kMinWatermark : FindLeadingWatermark(ancestors.back(), /*feeds_regular_join=*/false);
 }
 
 int64_t OperatorTree::FindLeadingWatermark(int node_index, bool feeds_regular_join) const {

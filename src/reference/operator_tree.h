@@ -50,9 +50,11 @@ class OperatorTree {
   int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
 
   // The same for the rows that come from `leaf_index`: the watermark of the last stateful operator above it, or its
-  // own. A union passes those rows on at once, so this can be ahead of the root's. The rows of a regular join are due
-  // only with the results that they join, so the watermarks of those operators count too.
+  // own. A union passes those rows on at once, so this can be ahead of the root's.
   int64_t GetBranchWatermark(int leaf_index) const;
+
+  // The greatest watermark of that branch's operators whose results a regular join receives, or kMinWatermark.
+  int64_t FindJoinedResultWatermark(int leaf_index) const;
 
   // Exports all state, watermarks included. A new tree for the same plan imports every entry, in the same order.
   void ExportState(const std::function<void(const Value& entry)>& consume) const;

@@ -94,7 +94,7 @@ class QueryRunner final : public RowCollector {
     if (options_.intercept_row)
       return options_.intercept_row(query_index_, leaf_index, row, {origin, leaves_[leaf_index].watermark});
     current_record_ = origin;
-    branch_watermark_ = tree_.GetBranchWatermark(leaf_index);
+    branch_watermark_ = FindDueWatermark(leaf_index);
     depends_on_override_ = has_advanced_watermark || leaves_[leaf_index].watermark > origin.rank;
     RunOperators([&] { tree_.ProcessRow(leaf_index, std::move(row), *this); });
   }
@@ -164,12 +164,18 @@ class QueryRunner final : public RowCollector {
     return watermark == kMaxWatermark ? kMinWatermark : watermark;
   }
 
+  // Returns the watermark by which the job has emitted the branch's rows so far, and the results that they join.
+  int64_t FindDueWatermark(int leaf_index) const {
+    return std::max(tree_.GetBranchWatermark(leaf_index),
+                    options_.is_drained ? kMinWatermark : tree_.FindJoinedResultWatermark(leaf_index));
+  }
+
   void AdvanceBranch(int leaf_index, const auto& raise_watermarks) {
     branch_watermark_ = tree_.GetBranchWatermark(leaf_index);
     row_count_before_watermark_ = result_.output_row_count;
     RunOperators(raise_watermarks);
     for (DueRows* rows : {&complete_rows_, &saved_rows_}) {
-      rows->FinishWatermark(row_count_before_watermark_, tree_.GetBranchWatermark(leaf_index));
+      rows->FinishWatermark(row_count_before_watermark_, FindDueWatermark(leaf_index));
     }
   }
 

@@ -43,6 +43,8 @@ struct ReferenceOptions {
   bool skips_failing_results = false;          // Even if the plan lacks the setting (types/failing_results.h).
   std::map<int, int64_t> complete_watermarks;  // By query index, for `is_complete_row`.
   std::map<int, int64_t> saved_watermarks;     // Likewise for `is_saved_row`.
+  // The job had fired every due window at those watermarks. Otherwise a row that joins a later result is not due.
+  bool is_drained = false;
   // By query index, for all queries or none: for each scan, from left to right, a condition that every row meets on
   // which the query's output depends.
   std::map<int, std::vector<ExpressionPtr>> scan_filters;
