@@ -1,8 +1,10 @@
 #include "migration/position_migration.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 
 namespace lockstep {
@@ -39,10 +41,19 @@ void CopyPositions(int table_index, bool keeps_ordered_positions, proto::Manifes
     spec.add_unordered_source_indexes(table_index);
 }
 
+// Whether `identity` has the stateful `query`, and a branch of its UNION ALL reads that table without state.
+bool HasStatelessBranch(const proto::PlanIdentity& identity, const proto::PlanIdentity::Query& query, int table_index) {
+  return std::ranges::any_of(identity.queries(), [&](const proto::PlanIdentity::Query& current) {
+    return current.sink_index() == query.sink_index() && current.state_fingerprint() == query.state_fingerprint() &&
+           std::ranges::count(current.unordered_source_indexes(), table_index) != 0;
+  });
+}
+
 }  // namespace
 
 bool MigrateStatelessPositions(const PhysicalPlan& plan, proto::Manifest& manifest) {
   bool is_migrated = false;
+  std::optional<proto::PlanIdentity> current_identity;
   for (proto::PlanIdentity::Table& table : *manifest.mutable_identity()->mutable_tables()) {
     const int index = table.table_index();
     const auto source = plan.connectors.sources.find(index);
@@ -50,6 +61,7 @@ bool MigrateStatelessPositions(const PhysicalPlan& plan, proto::Manifest& manife
         source->second->HasDeterministicOutliers() || table.is_read_without_order()) {
       continue;
     }
+    if (!current_identity) current_identity = ComputePlanIdentity(plan);
     bool is_read_in_order = false;
     for (proto::PlanIdentity::Query& query : *manifest.mutable_identity()->mutable_queries()) {
       if (std::ranges::count(query.source_indexes(), index) == 0) continue;
@@ -57,7 +69,15 @@ bool MigrateStatelessPositions(const PhysicalPlan& plan, proto::Manifest& manife
       if (query.is_stateful() ||
           (sink != plan.connectors.sinks.end() && sink->second->GetProperties().needs_watermarks)) {
         is_read_in_order = true;
-        continue;
+        if (!query.is_stateful() || !HasStatelessBranch(*current_identity, query, index)) continue;
+      }
+      // A stateless query with one scan has no scope, so it continues from the copy of its own positions.
+      if ((query.is_stateful() || query.source_indexes_size() > 1) && HasSeveralScanModes(manifest, index)) {
+        throw PlanError(
+            "checkpoint {} of an earlier release has several positions in each partition of the bounded table '{}', "
+            "and "
+            "a UNION ALL branch without state can continue from only one; finish the job with that release",
+            manifest.checkpoint_id(), table.name());
       }
       table.set_is_read_without_order(true);
       if (std::ranges::count(query.unordered_source_indexes(), index) == 0) query.add_unordered_source_indexes(index);

@@ -284,12 +284,12 @@ def record_kafka_job(directory, names=KAFKA_QUERY_NAMES, source_options=None, qu
         cluster.brokers[0].stop(signal.SIGTERM)
 
 
-def record_bounded_topic_job(directory):
+def record_bounded_topic_job(directory, copy_query_suffix=""):
     """A query without state shares the bounded table with one that has state. Its end offsets are not written yet."""
     end_offset = 2 * STOP_EVENT_COUNT // PARTITION_COUNT
     end_offsets = ";".join(f"partition:{index},offset:{end_offset}" for index in range(PARTITION_COUNT))
     options = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": end_offsets}
-    queries = QUERIES | {"copies": "SELECT CAST(t AS STRING), k, id, score, name FROM events"}
+    queries = QUERIES | {"copies": "SELECT CAST(t AS STRING), k, id, score, name FROM events" + copy_query_suffix}
     record_kafka_job(directory, ["copies", "tumble_ordered"], options, queries)
 
 
@@ -338,6 +338,9 @@ RECORDERS = {
     "submitted": record_submitted_job,
     "kafka": record_kafka_job,
     "bounded-topic": record_bounded_topic_job,
+    "union-bounded-topic": lambda directory: record_bounded_topic_job(
+        directory, " UNION ALL SELECT CAST(t AS STRING), k, -1 - id, score, 'first' FROM first_event"
+    ),
     "rows-native": record_row_queries,
     "rows-reference": lambda directory: record_row_queries(directory, "--operators", "reference"),
     "rows-spilled": lambda directory: record_row_queries(directory, "--memory-limit", "256KiB"),

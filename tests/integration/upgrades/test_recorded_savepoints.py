@@ -106,6 +106,9 @@ def test_stateless_query_resumes_in_a_bounded_topic(archive_name, origin, requir
         produce_events(driver, range(STOP_EVENT_COUNT, 2 * STOP_EVENT_COUNT))
         run_lockstep(tmp_path, "run", "job.sql", *RESTORE_OPTIONS[origin])
         ids = sorted(json.loads(message.value)["number"] for message in driver.consume("copies"))
+        if "union" in archive_name:  # The rows of its stateful branch have negative numbers.
+            assert ids[0] < 0
+            ids = [id_ for id_ in ids if id_ >= 0]
         assert ids == sorted(json.loads(message.value)["id"] for message in driver.consume("events"))
         assert verify_job(tmp_path, *(["--store", "new-store"] if origin == "savepoint" else [])).count(" equal ") == 2
 
