@@ -18,7 +18,7 @@ Nodes of two releases refused each other, so each upgrade stopped all jobs, and 
 ## What failed
 
 - A waiting node recognized older nodes only by a growing log. One that started just after the older leader had left won the election, and locked the others out. It now also defers if the last view had several nodes.
-- With a delay of 0, 2 of 60 `upgrade` schedules raised the version while the last older node was rejoining a new leader. The delay is now at least 5 s.
+- With a delay of 0, 2 of 60 `upgrade` schedules raised the version while the last older node was rejoining a new leader. A minimum delay of 5 s was not enough ([bug 474](bug-474-absent-older-node.md)).
 
 ## Checks
 

@@ -21,8 +21,6 @@ constexpr int kMaxRecoveryTicks = CountTicks(10'000);
 constexpr Duration kMaxLeavePreloadTime = std::chrono::seconds(7);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
-// After a change of leader, a healthy node of the earlier release may need this long to join again.
-constexpr Duration kMinUpgradeDelay = std::chrono::seconds(5);
 // Beyond this many joining nodes, further ones join through them.
 constexpr size_t kMaxDirectJoinCount = 8;
 constexpr int kMaxJoinContactCount = 32;
@@ -112,6 +110,7 @@ void Leader::HandleReport(const proto::Report& report) {
     HandleUnreachableNode(node_id, report.unreachable_node_id(), report.is_link_closed());
   } else if (report.has_leave_request()) {
     membership_.AddLeaving(node_id);
+    if (!report.is_in_standby()) upgrade_blockers_.RecordExit(node_id);
     RescaleAfterCheckpoint();
     if (planned_change_) planned_change_->LimitPreloadTime(report.is_in_standby() ? Duration{} : kMaxLeavePreloadTime);
   } else if (report.has_immediate_leave_request()) {
@@ -188,8 +187,13 @@ void Leader::PlanFactors(const proto::View& next_view) {
 
 std::optional<Duration> Leader::GetTimeUntilUpgrade() const {
   if (!view_ || membership_.GetMaxCommonVersion() <= log_.entry().cluster_version()) return std::nullopt;
-  const Duration delay = std::max(context_.options.upgrade_delay, kMinUpgradeDelay);
-  return std::max(delay - upgrade_tick_count_ * kTickInterval, Duration::zero());
+  return std::max(
+      context_.options.upgrade_delay - upgrade_tick_count_ * kTickInterval,
+      upgrade_blockers_.GetRemainingTime(membership_.GetMaxCommonVersion(), context_.environment.GetMonotonicTime()));
+}
+
+void Leader::UpdateUpgradeBlockers() {
+  upgrade_blockers_.UpdateEntry(membership_, context_.environment.GetMonotonicTime(), log_.entry());
 }
 
 void Leader::RecordLostNode(const proto::Member& member, std::string_view reason) {
@@ -230,6 +234,7 @@ void Leader::LoadFinishedJobs() {
 
 void Leader::HandleTick() {
   UpdateMonitoring();
+  UpdateUpgradeBlockers();
   log_.HandleTick();
   // Followers that still hear this node would never replace it. The only node of a run has no replacement.
   if (log_.IsStalled() && context_.options.initial_node_count != 1) {
@@ -295,6 +300,7 @@ void Leader::ChangeView(bool is_planned) {
 void Leader::PersistView() {
   replacement_scope_.Reset();
   awaits_replacement_ = false;
+  UpdateUpgradeBlockers();
   // No attempt runs now, so each has one version throughout.
   if (IsUpgradeDue()) {
     log_.entry().set_cluster_version(membership_.GetMaxCommonVersion());
@@ -335,6 +341,7 @@ void Leader::Resign() {
   is_changing_view_ = true;
   awaits_replacement_ = false;
   SuspendJobs(false);
+  UpdateUpgradeBlockers();
   log_.entry().clear_leader();
   log_.Persist([this] { host_.EndTerm(std::nullopt); });
 }

@@ -17,6 +17,7 @@
 #include "cluster/jobs/live_edit.h"
 #include "cluster/jobs/planned_change.h"
 #include "cluster/membership/membership.h"
+#include "cluster/membership/upgrade_blockers.h"
 
 namespace lockstep {
 
@@ -89,6 +90,7 @@ class Leader {
   void HandleLoads(const proto::SubtreeMetrics& metrics);
   void PlanFactors(const proto::View& next_view);
   std::optional<Duration> GetTimeUntilUpgrade() const;
+  void UpdateUpgradeBlockers();
   bool IsUpgradeDue() const { return GetTimeUntilUpgrade() == Duration::zero(); }
   void UpdateMonitoring();
   void LoadFinishedJobs();
@@ -112,6 +114,7 @@ class Leader {
   LeaderHost& host_;
   LogWriter log_;
   Membership membership_;
+  UpgradeBlockers upgrade_blockers_;
   std::optional<proto::View> view_;                              // The last one announced.
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
   std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.

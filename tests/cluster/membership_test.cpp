@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/membership/upgrade_blockers.h"
+
 namespace lockstep {
 namespace {
 
@@ -62,6 +64,57 @@ TEST(MembershipTest, JoiningNodesTakeTheIndexesOfExcludedOnes) {
 TEST(MembershipTest, OnlyReportsOfRunningNodesCountAgainstTheReporter) {
   EXPECT_EQ(JudgeSecondReport(std::chrono::milliseconds(100)), 2);
   EXPECT_EQ(JudgeSecondReport(std::chrono::seconds(7)), 4);
+}
+
+// Node 1 has release 3, and is a member until a new leader starts without it.
+class UpgradeBlockersTest : public testing::Test {
+ protected:
+  static proto::Member CreateNode(uint64_t node_id, const std::string& address, uint32_t max_cluster_version) {
+    proto::Member member = CreateMember(node_id);
+    member.set_address(address);
+    member.set_max_cluster_version(max_cluster_version);
+    return member;
+  }
+
+  void ChangeLeader() {
+    old_blockers_.UpdateEntry(old_membership_, {}, entry_);
+    new_blockers_.UpdateEntry(new_membership_, {}, entry_);
+  }
+
+  ManualClock clock_;
+  Membership old_membership_{clock_, {CreateNode(1, "a:1", 3), CreateNode(2, "b:1", 4), CreateNode(3, "c:1", 4)}};
+  Membership new_membership_{clock_, {CreateNode(2, "b:1", 4)}};
+  UpgradeBlockers old_blockers_;
+  UpgradeBlockers new_blockers_;
+  proto::LogEntry entry_;
+};
+
+TEST_F(UpgradeBlockersTest, AbsentNodeBlocksUntilItsTimeout) {
+  using std::chrono::minutes;
+  ChangeLeader();
+  new_blockers_.UpdateEntry(new_membership_, minutes(9), entry_);
+  EXPECT_EQ(new_blockers_.GetRemainingTime(4, minutes(9)), minutes(1));
+  EXPECT_EQ(new_blockers_.GetRemainingTime(3, minutes(9)), Duration{});
+  new_blockers_.UpdateEntry(new_membership_, minutes(10), entry_);
+  EXPECT_EQ(new_blockers_.GetRemainingTime(4, minutes(10)), Duration{});
+  ASSERT_EQ(entry_.upgrade_blockers_size(), 1);
+  EXPECT_EQ(entry_.upgrade_blockers(0).node_id(), 2);
+}
+
+TEST_F(UpgradeBlockersTest, NodeThatHasExitedDoesNotBlock) {
+  old_blockers_.UpdateEntry(old_membership_, {}, entry_);
+  old_blockers_.RecordExit(1);
+  ChangeLeader();
+  EXPECT_EQ(new_blockers_.GetRemainingTime(4, {}), Duration{});
+}
+
+TEST_F(UpgradeBlockersTest, OnlyNodeWithSameAddressReplacesAbsentNode) {
+  new_membership_.AddJoining(CreateNode(4, "d:1", 4));
+  ChangeLeader();
+  EXPECT_GT(new_blockers_.GetRemainingTime(4, {}), Duration{});
+  new_membership_.AddJoining(CreateNode(5, "a:1", 4));
+  new_blockers_.UpdateEntry(new_membership_, {}, entry_);
+  EXPECT_EQ(new_blockers_.GetRemainingTime(4, {}), Duration{});
 }
 
 }  // namespace

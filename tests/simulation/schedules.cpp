@@ -246,6 +246,7 @@ class Schedule {
              [this] { return jobs_.front()->manifest().placement().node_ids_size() == cluster_.machine_count(); });
     for (int index = 1; index < cluster_.machine_count(); ++index) ReplaceNode(index, /*is_old=*/false);
     RunFor(2 * kMaxUpgradeDelay);
+    if (scheduler_.DrawChance(0.5)) PauseLastOlderNode();
     ReplaceNode(1, /*is_old=*/true);
     if (cluster_.HasNewVersion() || !cluster_.HasOldRelease(1))
       throw PromiseViolation("a partial upgrade was not rolled back");
@@ -253,6 +254,14 @@ class Schedule {
     RunUntil("the version to rise", [this] { return cluster_.HasNewVersion(); });
     ReplaceNode(0, /*is_old=*/true);
     if (cluster_.HasOldRelease(0)) throw PromiseViolation("an old release has joined after the version rose");
+  }
+
+  void PauseLastOlderNode() {
+    ++result_.fault_count;
+    cluster_.FindProcess(0)->Pause();
+    RunFor(scheduler_.DrawDuration(0s, 4 * kMaxUpgradeDelay));
+    cluster_.FindProcess(0)->Resume();
+    if (cluster_.HasNewVersion()) throw PromiseViolation("the version rose while an older node was paused");
   }
 
   void ReplaceNode(int machine_index, bool is_old) {

@@ -12,7 +12,6 @@ def run_schedule(seed, *arguments):
     assert result.returncode == 0, result.stdout
 
 
-@mark_known_bug(474, is_deterministic=False)
 def test_cluster_version_waits_for_a_rejoining_node():
     run_schedule(9148246, "--kind=upgrade")
 
