@@ -101,16 +101,15 @@ class Stream:
         return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options)
 
 
-def build_archive_job(path: str) -> str:
-    """Returns the job in append order, on files whose bids have the field append_time."""
-    options = f"'connector' = 'filesystem', 'path' = '{path}', "
-    options += "'scan.order' = 'append', 'scan.order.timestamp-column' = 'append_time'"
-    return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options).replace("WATERMARK FOR", "append_time BIGINT, WATERMARK FOR")
+def build_archive_job(directory: str, sql: str = VIREO_JOB) -> str:
+    """Returns the job in append order, on files in `directory`/TABLE whose records have the field append_time."""
+    options = rf"'path' = '{directory}/\1', 'scan.order' = 'append', 'scan.order.timestamp-column' = 'append_time'"
+    return re.sub(r"'path' = 'input/(\w+)'", options, sql).replace("WATERMARK FOR", "append_time BIGINT, WATERMARK FOR")
 
 
 def build_shard_job() -> str:
     """Returns the job for one directory of `generate --shards`."""
-    return f"SET 'pipeline.auto-watermark-interval' = '1 ms';\n{build_archive_job('input/bid')}"
+    return f"SET 'pipeline.auto-watermark-interval' = '1 ms';\n{build_archive_job('input')}"
 
 
 def shift_override(line: str, shift_ms: int) -> str:

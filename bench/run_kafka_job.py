@@ -23,6 +23,7 @@ from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from kafka_output import (
     FILE_SOURCE_OPTIONS,
+    SINK_NAMES,
     ClosingTimes,
     Output,
     Stream,
@@ -30,7 +31,6 @@ from kafka_output import (
     digest_output,
     print_commit_delays,
 )
-from kafka_output import SINK_NAMES as SINK_NAMES
 from kafka_output import VIREO_JOB as VIREO_JOB
 from workload_definitions import PROJECT_DIRECTORY
 
@@ -83,9 +83,9 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def build_bounded_options(directory: Path) -> str:
+def build_bounded_options(directory: Path, table_name: str = SOURCE_TOPIC) -> str:
     """Returns source options that end a job after as many records of each partition as the input files have lines."""
-    line_counts = [count_lines(path) for path in sorted((directory / "input/bid").iterdir())]
+    line_counts = [count_lines(path) for path in sorted((directory / "input" / table_name).iterdir())]
     stop_offsets = ";".join(f"partition:{index},offset:{count}" for index, count in enumerate(line_counts))
     return f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{stop_offsets}'"
 

@@ -20,6 +20,8 @@ import org.apache.kafka.common.serialization.*;
  * ready, and stops at the topics' end offsets after its standard input closes.
  *
  * <p>Arguments: input|output SERVERS DIRECTORY TOPIC_PREFIX NAME...
+ *
+ * <p>The partitions of all input topics are numbered consecutively, in the order of the names.
  */
 public class Recorder {
   private static final String MARKER_PREFIX = "_lockstep.";
@@ -35,6 +37,7 @@ public class Recorder {
   private record Outage(long startTime, long endTime, long highWatermark, long fetchedEndOffset) {}
 
   private static class InputPartition {
+    final int index;
     final CRC32 checksum = new CRC32();
     // By offset, the last time at which the leader reported it as the high watermark.
     final Map<Long, Long> invisibleTimes = new ConcurrentHashMap<>();
@@ -47,6 +50,10 @@ public class Recorder {
     // The recent high watermarks, by the `pendingTime` of their first report.
     private final TreeMap<Long, Long> highWatermarks = new TreeMap<>(Map.of(0L, 0L));
     private long unansweredRequestTime = Long.MAX_VALUE; // Of the first request to that broker since then.
+
+    InputPartition(int index) {
+      this.index = index;
+    }
 
     synchronized void recordRequest(int brokerId, long time) {
       if (brokerId == leaderId) unansweredRequestTime = Math.min(unansweredRequestTime, time);
@@ -111,10 +118,12 @@ public class Recorder {
       long requestTime = System.currentTimeMillis();
       socket.getOutputStream().write(frame.array());
       var response = (ListOffsetsResponse) AbstractResponse.parseResponse(readFrame(socket, requestTime), header);
-      for (var result : response.topics().get(0).partitions()) {
-        if (result.errorCode() != Errors.NONE.code()) continue;
-        InputPartition partition = inputPartitions.get(result.partitionIndex());
-        partition.recordHighWatermark(broker.id(), result.offset(), requestTime, pendingTime);
+      for (var topic : response.topics()) {
+        for (var result : topic.partitions()) {
+          if (result.errorCode() != Errors.NONE.code()) continue;
+          InputPartition partition = inputPartitions.get(new TopicPartition(topic.name(), result.partitionIndex()));
+          partition.recordHighWatermark(broker.id(), result.offset(), requestTime, pendingTime);
+        }
       }
       pendingTime = Math.max(pendingTime, requestTime);
     }
@@ -146,7 +155,7 @@ public class Recorder {
   private final Path directory;
   private final String topicPrefix;
   private final Map<String, Writer> files = new HashMap<>();
-  private final Map<Integer, InputPartition> inputPartitions = new ConcurrentSkipListMap<>();
+  private final Map<TopicPartition, InputPartition> inputPartitions = new LinkedHashMap<>();
   private final Consumer<String, String> offsetReader;
 
   Recorder(String servers, Path directory, String topicPrefix) throws IOException {
@@ -181,7 +190,7 @@ public class Recorder {
     Consumer<String, String> consumer = createConsumer("read_committed");
     consumer.assign(partitions);
     for (TopicPartition partition : partitions) consumer.seek(partition, 0);
-    if (isInput) startHighWatermarkSampling(topicPrefix + names.get(0));
+    if (isInput) startHighWatermarkSampling(names);
     Thread inputWaiter = new Thread(() -> new Scanner(System.in).hasNext());
     inputWaiter.start();
     System.out.println("ready");
@@ -190,11 +199,10 @@ public class Recorder {
     for (var end : offsetReader.endOffsets(partitions).entrySet()) {
       while (consumer.position(end.getKey()) < end.getValue()) poll(consumer, isInput);
     }
-    for (var entry : inputPartitions.entrySet()) {
-      InputPartition partition = entry.getValue();
-      writeLine("ends", entry.getKey(), partition.recordCount, partition.lastAppendTime, partition.checksum.getValue());
+    for (InputPartition partition : inputPartitions.values()) {
+      writeLine("ends", partition.index, partition.recordCount, partition.lastAppendTime, partition.checksum.getValue());
       for (Outage outage : partition.outages) {
-        writeLine("outages", entry.getKey(), outage.startTime, outage.endTime, outage.highWatermark,
+        writeLine("outages", partition.index, outage.startTime, outage.endTime, outage.highWatermark,
             outage.fetchedEndOffset);
       }
     }
@@ -202,17 +210,22 @@ public class Recorder {
   }
 
   /** While replication stalls, a record has its append time but lies above the high watermark. */
-  private void startHighWatermarkSampling(String topicName) {
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicName);
+  private void startHighWatermarkSampling(List<String> names) {
+    List<ListOffsetsTopic> topics = new ArrayList<>();
     Set<Node> brokers = new HashSet<>();
-    for (PartitionInfo info : offsetReader.partitionsFor(topicName)) {
-      ListOffsetsPartition partition = new ListOffsetsPartition().setPartitionIndex(info.partition());
-      topic.partitions().add(partition.setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
-      inputPartitions.put(info.partition(), new InputPartition());
-      brokers.addAll(List.of(info.replicas()));
+    for (String name : names) {
+      ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicPrefix + name);
+      topics.add(topic);
+      List<PartitionInfo> partitions = offsetReader.partitionsFor(topic.name());
+      for (int index = 0; index < partitions.size(); ++index) {
+        ListOffsetsPartition partition = new ListOffsetsPartition().setPartitionIndex(index);
+        topic.partitions().add(partition.setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+        inputPartitions.put(new TopicPartition(topic.name(), index), new InputPartition(inputPartitions.size()));
+        brokers.addAll(List.of(partitions.get(index).replicas()));
+      }
     }
     var builder = ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED);
-    ListOffsetsRequest request = builder.setTargetTimes(List.of(topic)).build(LIST_OFFSETS_VERSION);
+    ListOffsetsRequest request = builder.setTargetTimes(topics).build(LIST_OFFSETS_VERSION);
     for (Node broker : brokers) new Thread(new BrokerSampler(broker, request)).start();
   }
 
@@ -235,7 +248,7 @@ public class Recorder {
 
   /** The timestamp of a record is the time at which the broker appended it. */
   private void recordInput(ConsumerRecord<String, String> record) throws IOException {
-    InputPartition partition = inputPartitions.get(record.partition());
+    InputPartition partition = inputPartitions.get(new TopicPartition(record.topic(), record.partition()));
     String bid = record.value();
     partition.checksum.update(bid.getBytes(StandardCharsets.UTF_8));
     partition.checksum.update('\n');
@@ -244,15 +257,15 @@ public class Recorder {
     long step = eventTime.toInstant(ZoneOffset.UTC).toEpochMilli() / STEP_MS;
     if (step > partition.lastStep) {
       partition.lastStep = step;
-      writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1, record.offset());
+      writeLine("steps", partition.index, record.timestamp(), (step + 1) * STEP_MS - 1, record.offset());
     }
     long invisibleTime = Objects.requireNonNullElse(partition.invisibleTimes.remove(record.offset()), 0L);
     long gapEndTime = Math.max(record.timestamp(), invisibleTime);
     if (gapEndTime - partition.lastAppendTime >= MIN_GAP_MS) {
-      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, gapEndTime, record.timestamp());
+      writeLine("gaps", partition.index, record.offset(), partition.lastAppendTime, gapEndTime, record.timestamp());
     }
     if (record.timestamp() != partition.lastAppendTime) {
-      writeLine("timestamps-" + record.partition(), record.offset(), record.timestamp());
+      writeLine("timestamps-" + partition.index, record.offset(), record.timestamp());
     }
     partition.lastAppendTime = record.timestamp();
     ++partition.recordCount;

@@ -1,4 +1,4 @@
-"""Records the Vireo job from outside while nodes fail, and checks the record against docs/promises.md."""
+"""Records a job from outside while nodes fail, and checks the record against docs/promises.md."""
 
 import sys
 from pathlib import Path

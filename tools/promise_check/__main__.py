@@ -7,13 +7,14 @@ import random
 import sys
 from pathlib import Path
 
-from run_kafka_job import SINK_NAMES
 from workload_definitions import PROJECT_DIRECTORY
 
 from .expected_output import select_reference_sinks, write_expected_output, write_input_files
-from .record import load_run, load_settings, load_sink
+from .record import load_run, load_settings
 from .recording import record_run
 from .report import check_record
+from .sink_loading import load_sink
+from .workload import WORKLOADS
 
 
 def parse_path(text: str) -> Path:
@@ -31,6 +32,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--binary", type=parse_path, default=PROJECT_DIRECTORY / "build/lockstep", help="lockstep")
     record.add_argument("--kafka", required=True, help="the brokers, as HOST:PORT")
     record.add_argument("--store", required=True, help="s3://BUCKET/PREFIX of a running cluster without jobs")
+    record.add_argument("--postgres", default="", help="HOST:PORT/DATABASE for some sinks; needs PGUSER and PGPASSWORD")
+    record.add_argument("--workload", choices=WORKLOADS, default="vireo", help="the job")
+    record.set_defaults(edit_count=0)
     record.add_argument("--topic-prefix", default="check.", help="the start of the names of the topics to create")
     record.add_argument("--rate", type=int, default=200_000, help="events per second")
     record.add_argument("--seconds", type=int, default=100, help="the length of the stream")
@@ -42,7 +46,6 @@ def parse_arguments() -> argparse.Namespace:
     check.add_argument(
         "--reference-sinks",
         nargs="+",
-        choices=SINK_NAMES,
         metavar="SINK",
         help="the sinks that the reference computes, instead of all or, above 20 million events, a sample",
     )
@@ -57,8 +60,9 @@ def main() -> int:
     write_input_files(arguments.binary, arguments.directory, load_settings(arguments.directory))
     run = load_run(arguments.directory)
     reference_sinks = arguments.reference_sinks or select_reference_sinks(run.settings)
-    write_expected_output(arguments.binary, arguments.directory, run.overrides, reference_sinks)
-    report = check_record(run, (load_sink(arguments.directory, name) for name in SINK_NAMES))
+    write_expected_output(arguments.binary, arguments.directory, run, reference_sinks)
+    sink_names = WORKLOADS[run.settings.workload].list_sinks(run.settings.edit_count)
+    report = check_record(run, (load_sink(arguments.directory, run, name) for name in sink_names))
     settings = dataclasses.asdict(run.settings) | {"reference_sinks": reference_sinks}
     print(json.dumps(settings | dataclasses.asdict(report), indent=2))
     return 1 if report.get_failed_checks() else 0

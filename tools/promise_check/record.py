@@ -1,9 +1,11 @@
 """The record of one run, and its files.
 
 Times are milliseconds since 1970. A bid's append time is from the broker's clock, and all others from the recorder's.
+The partitions of all tables are numbered consecutively, in the order of the tables.
 """
 
 import bisect
+import copy
 import dataclasses
 import functools
 import json
@@ -14,7 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 MAX_WATERMARK = 2**63 - 1
-WATERMARK_DELAY_MS = 4000  # Of the table `bid`.
+WATERMARK_DELAY_MS = 4000  # Of every table.
 
 
 class Row(NamedTuple):
@@ -71,11 +73,14 @@ class InputPartition:
 @dataclasses.dataclass
 class Checkpoint:
     checkpoint_id: int
-    watermark: int  # Of the table.
+    watermark: int  # The least of the tables'.
     row_counts: dict[str, int]  # By sink, since the job began.
     next_offsets: list[int]  # By partition.
     record_counts: list[int]  # By partition: the records that the job has counted.
     output_shards: list[int] = dataclasses.field(default_factory=list)  # Those whose parts have output.
+    table_watermarks: list[int] = dataclasses.field(default_factory=list)
+    min_window_starts: dict[str, int] = dataclasses.field(default_factory=dict)  # Of each present sink's newest query.
+    spilled_bytes: int = 0  # Since the job began.
 
 
 @dataclasses.dataclass
@@ -108,6 +113,8 @@ class Override:
     kind: str
     step: dict[str, int] | None = None
     offset_count: int = 0
+    delayed_step: dict[str, int] | None = None
+    shift_ms: int = 0
 
 
 @dataclasses.dataclass
@@ -116,6 +123,17 @@ class Fault:
     kind: str
     node: str = ""  # The node's advertised address or host.
     is_outage: bool = True  # False for a fault that should not interrupt the job, such as a clock change.
+    blocked_ms: int = 0  # For how long the store or a sink was unavailable, which no limit on time counts.
+
+
+@dataclasses.dataclass
+class Edit:
+    """An accepted `submit --allow-changes`."""
+
+    start_time: int  # Of the first command.
+    end_time: int
+    output: str
+    errors: list[str] = dataclasses.field(default_factory=list)  # Of the commands that had to be repeated.
 
 
 @dataclasses.dataclass
@@ -126,7 +144,10 @@ class Settings:
     start_time: int
     checkpoint_interval_ms: int
     idle_timeout_ms: int  # 0 if there is none.
-    partition_count: int = 256
+    partition_count: int = 256  # Of each table.
+    workload: str = "vireo"
+    edit_count: int = 0
+    postgres: str = ""  # HOST:PORT/DATABASE, or empty if all sinks are topics.
 
     @property
     def is_bounded(self) -> bool:
@@ -153,9 +174,30 @@ class RunRecord:
     listings: list[Listing]
     overrides: list[Override]
     faults: list[Fault]
+    edits: list[Edit] = dataclasses.field(default_factory=list)
 
     def get_saves(self) -> list[tuple[LogEntry, Checkpoint]]:
         return [(entry, entry.checkpoint) for entry in self.log if entry.checkpoint]
+
+    def split_tables(self) -> list["RunRecord"]:
+        """Returns for each table the record with only its partitions, overrides and watermarks."""
+        table_count = len(self.partitions) // self.settings.partition_count
+        return [self._select_table(index) for index in range(table_count)] if table_count > 1 else [self]
+
+    def _select_table(self, table_index: int) -> "RunRecord":
+        begin = table_index * self.settings.partition_count
+        end = begin + self.settings.partition_count
+        log = copy.deepcopy(self.log)
+        for checkpoint in filter(None, (entry.checkpoint for entry in log)):
+            checkpoint.watermark = checkpoint.table_watermarks[table_index]
+            checkpoint.next_offsets = checkpoint.next_offsets[begin:end]
+            checkpoint.record_counts = checkpoint.record_counts[begin:end]
+        overrides = [
+            dataclasses.replace(override, partition=override.partition - begin)
+            for override in self.overrides
+            if begin <= override.partition < end
+        ]
+        return dataclasses.replace(self, partitions=self.partitions[begin:end], log=log, overrides=overrides)
 
 
 def write_json_lines(path: Path, items: Iterable[Any]) -> None:
@@ -190,17 +232,6 @@ def parse_marker(line: str) -> Marker:
     fields = json.loads(value)
     offset_pairs = zip(fields["end_offsets"], map(int, high_watermarks.split(",")), strict=True)
     return Marker(int(receive_time), [min(pair) for pair in offset_pairs], fields["watermark"])
-
-
-def load_sink(directory: Path, name: str) -> SinkRecord:
-    expected_paths = (directory / "expected" / name).glob("[!._]*")
-    return SinkRecord(
-        name,
-        rows=[parse_row(line) for line in read_lines(directory / f"received/{name}.rows")],
-        reread_rows=[parse_row(line) for line in read_lines(directory / f"reread/{name}.rows")],
-        markers=[parse_marker(line) for line in read_lines(directory / f"received/{name}.markers")],
-        expected_rows=Counter(line for path in expected_paths for line in read_lines(path)),
-    )
 
 
 def load_partitions(directory: Path, overrides: list[Override]) -> list[InputPartition]:
@@ -246,4 +277,5 @@ def load_run(directory: Path) -> RunRecord:
         listings=[Listing(**fields) for fields in read_json_lines(directory / "listings.jsonl")],
         overrides=overrides,
         faults=[Fault(**fields) for fields in read_json_lines(directory / "faults.jsonl")],
+        edits=[Edit(**fields) for fields in read_json_lines(directory / "edits.jsonl")],
     )

@@ -34,7 +34,7 @@ class CommitTimes:
 
     def add_sink(self, sink: SinkRecord) -> None:
         for index, (_, checkpoint) in enumerate(self._saves):
-            if row_count := checkpoint.row_counts[sink.name]:
+            if row_count := checkpoint.row_counts.get(sink.name):
                 receive_time = sink.rows[row_count - 1].receive_time if row_count <= len(sink.rows) else math.inf
                 self.times[index] = max(self.times[index], receive_time)
 
@@ -63,6 +63,7 @@ class CommitTimes:
         interval_ms = self._run.settings.checkpoint_interval_ms
         for recovery in map(self.measure_recovery, self._run.faults):
             limit_ms = MAX_RECOVERY_MS if recovery.fault.is_outage else interval_ms + MAX_PUBLISH_MS
+            limit_ms += recovery.fault.blocked_ms
             # Without an idle timeout, a sparse partition can hold back all rows for any length of time.
             delay_ms = recovery.commit_ms
             if self._run.settings.idle_timeout_ms:
@@ -71,5 +72,6 @@ class CommitTimes:
                 yield f"commits resumed {delay_ms} ms after {recovery.fault}; the limit is {limit_ms} ms"
         # This covers what the list of faults omits, such as a node's return.
         for previous_time, commit_time in itertools.pairwise(self.times):
-            if commit_time - previous_time > interval_ms + MAX_RECOVERY_MS:
+            blocked_ms = sum(fault.blocked_ms for fault in self._run.faults if previous_time < fault.time < commit_time)
+            if commit_time - previous_time > interval_ms + MAX_RECOVERY_MS + blocked_ms:
                 yield f"nothing was committed between {previous_time} and {commit_time}"

@@ -9,16 +9,12 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .input_timeline import (
-    MAX_CONFIRMATION_AGE_MS,
-    TICK_INTERVAL_MS,
     InputTimeline,
-    find_idle_period,
-    get_max_idle_time,
 )
-from .record import InputPartition, Override, Row, RunRecord, SinkRecord, parse_due_time
+from .record import Row, RunRecord, SinkRecord, parse_due_time
+from .workload import WORKLOADS
 
 MAX_PRODUCER_LAG_MS = 5000
-MAX_PUNCTUAL_DELAY_MS = 800  # A record that becomes readable so long after its timestamp causes no override.
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
 MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
@@ -57,7 +53,10 @@ def check_checkpoint_sequence(run: RunRecord) -> Iterator[str]:
             if counts[0] != counts[1]:
                 yield f"checkpoint {checkpoint.checkpoint_id} has (record count, offset) {counts} in partition {index}"
     for earlier, later in itertools.pairwise(checkpoints):
-        values = ([item.watermark, *item.row_counts.values(), *item.next_offsets] for item in (earlier, later))
+        values = (
+            [item.watermark, *(item.row_counts.get(sink, 0) for sink in earlier.row_counts), *item.next_offsets]
+            for item in (earlier, later)
+        )
         if any(earlier_value > later_value for earlier_value, later_value in zip(*values, strict=True)):
             yield f"checkpoint {later.checkpoint_id} is behind checkpoint {earlier.checkpoint_id}"
 
@@ -65,94 +64,14 @@ def check_checkpoint_sequence(run: RunRecord) -> Iterator[str]:
 def check_saved_rows_received(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
     """Unlike check_equality, this also covers the rows beyond the last marker."""
     for _, checkpoint in run.get_saves()[-1:]:
-        if len(sink.rows) < checkpoint.row_counts[sink.name]:
+        if len(sink.rows) < checkpoint.row_counts.get(sink.name, 0):
             yield f"received {len(sink.rows)} of the last checkpoint's {checkpoint.row_counts[sink.name]} rows"
-
-
-def check_overrides(run: RunRecord) -> Iterator[str]:
-    """The reference replays overrides, so a wrong one would drop records as late without any difference in rows."""
-    for override in run.overrides:
-        partition = run.partitions[override.partition]
-        if override.kind == "idle":
-            yield from check_idle_override(run, override)
-        elif override.kind == "raise_clock" and is_delayed_by_outage(partition, override):
-            continue
-        elif override.kind in ("raise_clock", "active"):
-            if not (period := find_idle_period(partition, override.offset)):
-                yield f"the partition did not pause before {override}"
-                continue
-            end_time = get_max_idle_time(partition, override.offset) if override.kind == "active" else period[1]
-            if get_step_time(override) > end_time + TICK_INTERVAL_MS:
-                yield f"the pause ended at {end_time}, before the step of {override}"
-        elif override.kind != "ignore_timestamps" or not follows_backlog_gap(run, override):
-            yield f"the input gives no cause for {override}"
-
-
-def get_step_time(override: Override) -> int:
-    """Returns the start of the tick of the override's step."""
-    assert override.step is not None, f"{override} has no step"
-    return override.step["tick"] * TICK_INTERVAL_MS
-
-
-def is_delayed_by_outage(partition: InputPartition, override: Override) -> bool:
-    """Whether one outage kept the record unreadable for over MAX_PUNCTUAL_DELAY_MS, and until a tick before the step.
-
-    A record that was readable before the outage counts only if no node had to fetch it by then.
-    """
-    append_time = partition.append_times.get(override.offset, math.inf)
-    for outage in partition.outages:
-        start_time = max(outage.start_time, append_time)
-        if (
-            override.offset >= outage.fetched_end_offset
-            and outage.end_time - start_time > MAX_PUNCTUAL_DELAY_MS
-            and get_step_time(override) <= outage.end_time + TICK_INTERVAL_MS
-        ):
-            return True
-    return False
-
-
-def check_idle_override(run: RunRecord, override: Override) -> Iterator[str]:
-    """A record that awaits replication is unread, so only the append times count."""
-    partition = run.partitions[override.partition]
-    period = find_idle_period(partition, override.offset)
-    append_time = partition.append_times.get(override.offset, math.inf)
-    # Before its first record, a partition is silent from the job's submission on, and its clock has no lower bound.
-    has_previous_record = override.offset > 0
-    start_time = period[0] if period and has_previous_record else run.log[0].absent_time
-    has_current_clock = has_previous_record and not follows_ignored_timestamp(run, override)
-    if not period or append_time - start_time <= (run.settings.idle_timeout_ms / 2 or math.inf):
-        yield f"the partition was not idle at {override}"
-    elif get_step_time(override) > append_time + MAX_CONFIRMATION_AGE_MS + TICK_INTERVAL_MS:
-        yield f"the record was appended at {append_time}, before the step of {override}"
-    elif has_current_clock and get_step_time(override) + TICK_INTERVAL_MS <= start_time:
-        yield f"the previous record was appended at {start_time}, after the step of {override}"
-
-
-def follows_ignored_timestamp(run: RunRecord, override: Override) -> bool:
-    return any(
-        (other.kind, other.partition) == ("ignore_timestamps", override.partition)
-        and other.offset < override.offset <= other.offset + other.offset_count
-        for other in run.overrides
-    )
-
-
-def follows_backlog_gap(run: RunRecord, override: Override) -> bool:
-    """The broker's timestamps are right, so only the first one after a gap above the idle timeout may be ignored."""
-    partition = run.partitions[override.partition]
-    saved_offsets = {checkpoint.next_offsets[override.partition] for _, checkpoint in run.get_saves()}
-    for offset in range(override.offset, override.offset + override.offset_count):
-        # A clock that is restored directly after an ignored timestamp still lies before the gap.
-        gap_offsets = (offset, offset - 1) if offset in saved_offsets else (offset,)
-        gaps = (partition.gaps.get(gap_offset, (0, 0)) for gap_offset in gap_offsets)
-        if all(end - start <= (run.settings.idle_timeout_ms or math.inf) for start, end in gaps):
-            return False
-    return True
 
 
 def add_publication_times(sink: SinkRecord, run: RunRecord, publication_times: dict[int, int]) -> None:
     """Raises `publication_times`, by checkpoint id, to the time at which the consumer had the checkpoint's rows."""
     for _, checkpoint in run.get_saves():
-        if 0 < (row_count := checkpoint.row_counts[sink.name]) <= len(sink.rows):
+        if 0 < (row_count := checkpoint.row_counts.get(sink.name, 0)) <= len(sink.rows):
             previous_time = publication_times.get(checkpoint.checkpoint_id, 0)
             publication_times[checkpoint.checkpoint_id] = max(previous_time, sink.rows[row_count - 1].receive_time)
 
@@ -257,14 +176,26 @@ def check_after_checkpoint(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
     for row_count, row in enumerate(sink.rows, start=1):
         save_count = bisect.bisect_right(absent_times, row.receive_time)
         checkpoint = saves[save_count - 1][1] if save_count else None
-        if not checkpoint or row_count > checkpoint.row_counts[sink.name] or row.due_time > checkpoint.watermark:
+        saved_row_count = checkpoint.row_counts.get(sink.name, 0) if checkpoint else 0
+        if not checkpoint or row_count > saved_row_count or row.due_time > checkpoint.watermark:
             yield f"row {row_count}, received at {row.receive_time}, is in no checkpoint saved by then: {row.text}"
+
+
+def get_final_watermark(sink: SinkRecord, run: RunRecord) -> int:
+    """A sink that an edit has removed must be complete up to its last checkpoint."""
+    for (_, earlier), (_, later) in itertools.pairwise(run.get_saves()):
+        if sink.name in earlier.min_window_starts.keys() - later.min_window_starts:
+            return earlier.watermark - WORKLOADS[run.settings.workload].added_query_delay_ms
+    return run.settings.final_watermark
 
 
 def check_completeness(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
     """With check_equality, this shows that every due row of the reference lay below a marker's end offsets."""
-    if get_complete_watermark(sink) < run.settings.final_watermark:
-        yield f"no marker has reached the watermark {run.settings.final_watermark}"
+    if get_complete_watermark(sink) < (final_watermark := get_final_watermark(sink, run)):
+        yield f"no marker has reached the watermark {final_watermark}"
+    for earlier, later in itertools.pairwise(sink.markers):
+        if later.watermark < earlier.watermark:
+            yield f"the marker's watermark fell from {earlier.watermark} to {later.watermark}"
     pending_rows = sorted(sink.rows, key=lambda row: row.due_time, reverse=True)
     last_due_rows: dict[int, Row] = {}  # By partition, the one with the greatest offset.
     for marker in sorted(sink.markers, key=lambda marker: marker.watermark):

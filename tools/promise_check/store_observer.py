@@ -32,6 +32,7 @@ OVERRIDE_KINDS = [
 ]
 STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.
+PARTITION_INDEX_BITS = 20  # Of a partition id, below the table index.
 POLL_INTERVAL_SECONDS = 0.01
 LISTING_INTERVAL_MS = 2000
 
@@ -45,18 +46,40 @@ def get_next_offset(position: int) -> int:
     return (position + (1 << ROW_INDEX_BITS) - 1) >> ROW_INDEX_BITS
 
 
-def parse_checkpoint(manifest: Fields, definition: Fields) -> Checkpoint:
+def parse_step(fields: Fields, number: int) -> dict[str, int]:
+    tick, index = divmod(get_signed_number(fields, number), 1 << STEP_INDEX_BITS)
+    return {"tick": tick, "index": index}
+
+
+def parse_checkpoint(manifest: Fields, definition: Fields, query_row_counts: dict[int, tuple[str, int]]) -> Checkpoint:
+    """Updates `query_row_counts`, which has the sink and the row count by query id, also of removed queries."""
+    statistics = parse_fields(get_bytes(manifest, 9))
+    saved_row_counts = dict(enumerate(get_packed_numbers(statistics, 1)))
     sinks = [get_bytes(parse_fields(query), 1).decode() for query in parse_fields(get_bytes(definition, 2))[1]]
-    row_counts = get_packed_numbers(parse_fields(get_bytes(manifest, 9)), 1)
-    partitions = sorted(map(parse_fields, manifest[6]), key=lambda progress: get_number(progress, 2))
-    table_progress = parse_fields(get_bytes(parse_fields(get_bytes(partitions[0], 41)), 4))
+    queries = zip(map(parse_fields, parse_fields(get_bytes(definition, 1))[542]), sinks, strict=True)
+    min_window_starts = {}
+    for query, sink in sorted(queries, key=lambda pair: get_number(pair[0], 1)):
+        query_row_counts[get_number(query, 1)] = sink, saved_row_counts.get(get_number(query, 1), 0)
+        min_window_starts[sink] = get_signed_number(query, 3)
+    row_counts: dict[str, int] = {}
+    for sink, row_count in query_row_counts.values():
+        row_counts[sink] = row_counts.get(sink, 0) + row_count
+    partitions = sorted(map(parse_fields, manifest[6]), key=lambda item: (get_number(item, 1), get_number(item, 2)))
+    table_watermarks = [
+        get_signed_number(parse_fields(get_bytes(parse_fields(get_bytes(progress, 41)), 4)), 4)
+        for progress in partitions
+        if get_number(progress, 2) == 0
+    ]
     return Checkpoint(
         get_number(manifest, 4),
-        get_signed_number(table_progress, 4),
-        dict(zip(sinks, row_counts, strict=True)),
+        min(table_watermarks),
+        row_counts,
         next_offsets=[get_next_offset(get_number(progress, 5)) for progress in partitions],
         record_counts=[get_number(progress, 8) for progress in partitions],
         output_shards=[get_number(parse_fields(part), 1) for part in parse_fields(get_bytes(manifest, 8))[2]],
+        table_watermarks=table_watermarks,
+        min_window_starts=min_window_starts,
+        spilled_bytes=get_number(statistics, 5),
     )
 
 
@@ -77,6 +100,7 @@ class StoreObserver:
         self.listings: list[Listing] = []
         self._store = StoreReader(location)
         self._definitions: dict[str, Fields] = {}
+        self._query_row_counts: dict[int, tuple[str, int]] = {}
         self._absent_time = 0
         self._manifest_key = ""
         self._index_extents: list[Fields] = []
@@ -96,17 +120,25 @@ class StoreObserver:
         live_sizes = self._read_live_sizes()
         self.listings.append(Listing(get_time_ms(), self._store.list_objects(), live_sizes))
 
-    def read_overrides(self) -> list[Override]:
+    def read_overrides(self, table_partition_count: int) -> list[Override]:
         overrides = []
         # A partition moves between nodes, so the order is that of the checkpoints.
         for key in sorted(self._store.list_objects("overrides/"), key=lambda key: key.rpartition("/")[2]):
             segment = self._store.read_message(key)
             assert segment is not None, f"{key} was deleted"
             for fields in map(parse_fields, parse_fields(get_bytes(segment, 2))[1]):
-                partition, offset = get_number(fields, 2), get_next_offset(get_number(fields, 3))
-                tick, index = divmod(get_signed_number(fields, 40), 1 << STEP_INDEX_BITS)
-                kind, step = OVERRIDE_KINDS[get_number(fields, 1)], {"tick": tick, "index": index}
-                overrides.append(Override(partition, offset, kind, step, get_number(fields, 42)))
+                table_index, partition_index = divmod(get_number(fields, 2), 1 << PARTITION_INDEX_BITS)
+                overrides.append(
+                    Override(
+                        partition=table_index * table_partition_count + partition_index,
+                        offset=get_next_offset(get_number(fields, 3)),
+                        kind=OVERRIDE_KINDS[get_number(fields, 1)],
+                        step=parse_step(fields, 40),
+                        offset_count=get_number(fields, 42),
+                        delayed_step=parse_step(fields, 41),
+                        shift_ms=get_number(fields, 120),
+                    )
+                )
         return overrides
 
     def _read_live_sizes(self) -> dict[str, int] | None:
@@ -146,14 +178,17 @@ class StoreObserver:
         if manifest_key == self._manifest_key:
             return None
         self._manifest_key = manifest_key
-        manifest = self._read_referenced_message(manifest_key)
+        if (manifest := self._store.read_message(manifest_key)) is None:
+            # Around an edit, a manifest can be replaced within 100 ms.
+            print(f"{manifest_key} was deleted before it was read; its rows may be reported as early", flush=True)
+            return None
         self._index_extents = [parse_fields(get_bytes(parse_fields(part), 2)) for part in manifest[7]]
         if get_number(manifest, 4) == 0:
             return None
         definition_key = get_bytes(parse_fields(get_bytes(manifest, 540)), 1).decode()
         if definition_key not in self._definitions:
             self._definitions[definition_key] = self._read_referenced_message(definition_key)
-        return parse_checkpoint(manifest, self._definitions[definition_key])
+        return parse_checkpoint(manifest, self._definitions[definition_key], self._query_row_counts)
 
     def _read_referenced_message(self, key: str) -> Fields:
         message = self._store.read_message(key)

@@ -21,6 +21,13 @@ def find_program_directory() -> Path:
     return max(Path("/usr/lib/postgresql").glob("*/bin/postgres")).parent
 
 
+def execute_psql(url: str, sql: str, stderr: int | None = None) -> list[str]:
+    """Returns the lines that psql prints."""
+    options = ["--no-psqlrc", "--quiet", "--tuples-only", "--no-align", "--set=ON_ERROR_STOP=1"]
+    command = [str(find_program_directory() / "psql"), *options, url]
+    return subprocess.check_output(command, input=sql.encode(), stderr=stderr).decode().split("\n")[:-1]
+
+
 @dataclass(frozen=True)
 class PostgresDatabase:
     port: int
@@ -35,11 +42,8 @@ class PostgresDatabase:
         return {"connector": "jdbc", "url": self.get_url(), "table-name": table_name} | credentials
 
     def execute_sql(self, sql: str) -> list[str]:
-        """Returns the lines that psql prints."""
         url = f"postgresql://{self.user_name}:{PASSWORD}@{LOOPBACK_HOST}:{self.port}/{self.name}?client_encoding=UTF8"
-        options = ["--no-psqlrc", "--quiet", "--tuples-only", "--no-align", "--set=ON_ERROR_STOP=1"]
-        output = subprocess.check_output([find_program_directory() / "psql", *options, url], input=sql.encode())
-        return output.decode().split("\n")[:-1]
+        return execute_psql(url, sql)
 
     def dump_table(self, table_name: str) -> list[str]:
         """Returns the sorted rows in the text format of COPY."""
@@ -50,9 +54,12 @@ class PostgresDatabase:
 
 
 class PostgresServer:
-    """A context manager that stops the server and deletes its data at the end."""
+    """A context manager that stops the server and deletes its data at the end.
 
-    def __init__(self) -> None:
+    Besides loopback it listens on `host`, where it admits that host's subnet.
+    """
+
+    def __init__(self, host: str = LOOPBACK_HOST) -> None:
         self.port = find_free_port()
         self._directory = Path(tempfile.mkdtemp(prefix="lockstep-postgres-"))
         runner = ["setpriv", "--pdeathsig=QUIT"]
@@ -63,7 +70,10 @@ class PostgresServer:
         (self._directory / "password").write_text(PASSWORD)
         options = ["--username=postgres", "--pwfile=password", "--auth=scram-sha-256", "--encoding=UTF8", "--no-locale"]
         subprocess.check_output([*runner, find_program_directory() / "initdb", "--no-sync", *options, "data"])
-        settings = [f"--port={self.port}", f"--listen_addresses={LOOPBACK_HOST}", "--unix_socket_directories="]
+        with (self._directory / "data/pg_hba.conf").open("a") as rules:
+            rules.write(f"host all all {host}/24 scram-sha-256\n")
+        addresses = ",".join({LOOPBACK_HOST, host})
+        settings = [f"--port={self.port}", f"--listen_addresses={addresses}", "--unix_socket_directories="]
         command = [*runner, str(find_program_directory() / "postgres"), "-D", "data", "--timezone=UTC", *settings]
         self._process = ServerProcess(command, self._directory / "log", "ready to accept connections")
 

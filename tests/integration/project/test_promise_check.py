@@ -1,11 +1,15 @@
 """Shows that each check of tools/promise_check fails on a record that was altered to break its promise."""
 
+import dataclasses
 from collections import Counter
 
 import pytest
 
+from tools.promise_check.edits import check_edits, list_window_sizes, select_expected_rows
+from tools.promise_check.overrides import check_overrides
 from tools.promise_check.record import (
     Checkpoint,
+    Edit,
     Fault,
     InputPartition,
     Listing,
@@ -19,7 +23,7 @@ from tools.promise_check.record import (
     SinkRecord,
 )
 from tools.promise_check.report import check_record
-from tools.promise_check.safety import check_overrides
+from tools.promise_check.sink_loading import normalize_row
 
 SECOND_ROW = '{"window_end":"1970-01-01 00:00:20"}'
 
@@ -132,6 +136,8 @@ ALTERATIONS = {
     "late_reactivation": ("overrides", lambda run, _: run.overrides[1].step.update(tick=142)),
     "ignored_punctual_timestamp": ("overrides", lambda run, _: setattr(run.overrides[2], "offset_count", 2)),
     "excessive_clock_raise": ("overrides", lambda run, _: run.overrides[3].step.update(tick=142)),
+    "unaccepted_edit": ("edits", lambda run, _: setattr(run.settings, "edit_count", 1)),
+    "falling_marker": ("completeness", lambda _, sink: sink.markers.append(Marker(36_000, [6], 11_000))),
     "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
     "slow_producer": ("input_rate", lambda run, _: run.partitions[0].steps.append((40_100, 35_099))),
     "rewound_checkpoint": ("durability", lambda run, _: set_offsets(run.log[0], [29, 13])),
@@ -224,8 +230,135 @@ def test_clock_may_be_raised_for_a_record_that_an_outage_left_unread(append_time
     run, _ = make_record()
     run.partitions[1].append_times[11] = append_time
     run.partitions[1].outages = [Outage(*fields) for fields in outages]
-    run.overrides.append(Override(1, 11, "raise_clock", {"tick": tick, "index": 0}))
+    for entry in run.log[:2]:
+        entry.checkpoint.next_offsets[1] = 11
+    run.overrides[3] = Override(1, 11, "raise_clock", {"tick": tick, "index": 0})
     assert (list(check_overrides(run)) == []) == is_allowed
+
+
+def list_accepted_raises(run, partition_index, offsets):
+    """Plants one raise at a time, of up to 200 ticks above the record's own. Returns the accepted ticks by offset."""
+    accepted_ticks = {}
+    for offset in offsets:
+        own_tick = run.partitions[partition_index].append_times[offset] // 200
+        for tick in range(own_tick + 1, own_tick + 201):
+            planted = Override(partition_index, offset, "raise_clock", {"tick": tick, "index": 0})
+            if not any(check_overrides(dataclasses.replace(run, overrides=[*run.overrides, planted]))):
+                accepted_ticks.setdefault(offset, []).append(tick)
+    return accepted_ticks
+
+
+def make_paused_record():
+    """Each record of partition 0 follows a pause of 1 s, and is readable at once."""
+    run, _ = make_record()
+    for offset in range(1, 35):
+        run.partitions[0].append_times[offset] = offset * 1000
+        run.partitions[0].gaps[offset] = (offset * 1000 - 1000, offset * 1000)
+    return run
+
+
+@pytest.mark.parametrize(("delay_ms", "expected"), [(0, {}), (560, {}), (561, {20: [101, 102, 103]})])
+def test_planted_raise_after_a_pause_needs_delayed_replication(delay_ms, expected):
+    run = make_paused_record()
+    run.partitions[0].gaps[20] = (19_000, 20_000 + delay_ms)
+    assert list_accepted_raises(run, 0, range(1, 35)) == expected
+
+
+def test_planted_raise_before_a_leader_change_must_agree_with_the_other_raises():
+    run = make_paused_record()
+    run.partitions[0].outages = [Outage(20_300, 22_000, high_watermark=21, fetched_end_offset=20)]
+    assert list_accepted_raises(run, 0, range(1, 35)) == {20: list(range(101, 112)), 21: list(range(106, 112))}
+    run.overrides.append(Override(0, 21, "raise_clock", {"tick": 106, "index": 0}))
+    assert list_accepted_raises(run, 0, range(1, 21)) == {20: list(range(101, 106))}
+
+
+def test_planted_raise_is_rejected_if_a_checkpoint_had_the_record_during_the_outage():
+    run = make_paused_record()
+    run.partitions[0].outages = [Outage(15_000, 16_500, high_watermark=16, fetched_end_offset=15)]
+    assert list_accepted_raises(run, 0, range(1, 35)) == {}
+    set_offsets(run.log[0], [15, 13])
+    assert list(list_accepted_raises(run, 0, range(1, 35))) == [15]
+
+
+@pytest.mark.parametrize(
+    ("delayed_tick", "outage", "is_allowed"),
+    [
+        pytest.param(105, None, True, id="quiet_table"),
+        pytest.param(106, None, False, id="punctual_record"),
+        pytest.param(106, (0, 20_900, 21_900), True, id="record_in_an_outage"),
+        pytest.param(106, (1, 20_900, 21_900), False, id="short_outage_of_another_partition"),
+        pytest.param(120, (1, 20_000, 24_000), True, id="unreachable_partition"),
+        pytest.param(122, (1, 20_000, 24_000), False, id="after_the_outage"),
+    ],
+)
+def test_table_is_passed_only_while_it_is_quiet_or_unreachable(delayed_tick, outage, is_allowed):
+    run, _ = make_record()
+    if outage:
+        run.partitions[outage[0]].outages = [Outage(*outage[1:], 0, 0)]
+    run.overrides.append(Override(0, 21, "pass_table", {"tick": 101}, delayed_step={"tick": delayed_tick}))
+    assert (list(check_overrides(run)) == []) == is_allowed
+
+
+def test_each_table_has_its_own_overrides_and_watermarks():
+    run, _ = make_record()
+    run.settings.partition_count = 1
+    for _, checkpoint in run.get_saves():
+        checkpoint.table_watermarks = [checkpoint.watermark, 7]
+    first, second = run.split_tables()
+    assert (first.overrides, {override.partition for override in second.overrides}) == ([], {0})
+    assert [table.log[0].checkpoint.watermark for table in (first, second)] == [11_000, 7]
+    assert [table.log[0].checkpoint.next_offsets for table in (first, second)] == [[16], [13]]
+
+
+def make_edited_record():
+    """One edit at 18 s, whose queries start at 20 s."""
+    run, _ = make_record()
+    run.settings.edit_count = 1
+    sinks = list_window_sizes(run, 1)
+    output = "".join(f"The query of '{sink}' is replaced: at 1970-01-01 00:00:20, and so on.\n" for sink in sinks)
+    run.edits.append(Edit(18_000, 19_000, output))
+    run.log[-1].checkpoint.min_window_starts = dict.fromkeys(sinks, 20_000)
+    return run
+
+
+@pytest.mark.parametrize(
+    ("start_time", "is_printed", "is_allowed"),
+    [
+        (20_000, True, True),
+        (21_000, True, False),
+        (21_000, False, True),
+        (10_000, False, False),
+        (30_000, False, False),
+    ],
+)
+def test_edit_starts_its_queries_promptly_and_as_printed(start_time, is_printed, is_allowed):
+    run = make_edited_record()
+    run.log[-1].checkpoint.min_window_starts["bidder_count_10s"] = start_time
+    if not is_printed:
+        run.edits[0] = Edit(18_000, 19_000, "Job 'kafka' is running.", errors=["exit status 3"])
+    assert (list(check_edits(run)) == []) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("sink", "expected"),
+    [
+        ("bidder_count_10s", [("bidder_count_10s", 20), ("bidder_count_10s_variant_1", 30)]),
+        ("added_1", [("added", 30)]),
+        ("exchange_1s", [("exchange_1s", 20), ("exchange_1s", 30)]),
+    ],
+)
+def test_each_window_is_expected_from_one_version(sink, expected):
+    def format_row(reference_sink, second):
+        return f'{{"window_end":"1970-01-01 00:00:{second}","sink":"{reference_sink}"}}'
+
+    rows = select_expected_rows(make_edited_record(), sink, lambda name: [format_row(name, 20), format_row(name, 30)])
+    assert list(rows.elements()) == [format_row(*row) for row in expected]
+
+
+def test_normalization_of_postgresql_rows_keeps_every_digit():
+    row = '{{"window_end":"1970-01-01{}00:00:20{}","spend":{}}}'.format
+    assert normalize_row(row("T", ".12", "100.0000")) == normalize_row(row(" ", ".120", "1E+2"))
+    assert normalize_row(row("T", "", f"{10**32}.000001")) != normalize_row(row(" ", "", f"{10**32}.000002"))
 
 
 def test_saved_row_beyond_the_last_marker_must_arrive():
