@@ -58,6 +58,9 @@ def check_rows(rows: Iterable[Row], versions: Mapping[int, Query], events: Seque
     for row in rows:
         if row.version not in versions:
             raise ViolationError("row of a refused version", str(row))
+        switch_second = versions[row.version].until_required_second
+        if switch_second is not None and row.start_second >= switch_second:
+            raise ViolationError("row after the switch time", f"{row} starts at or after second {switch_second}")
         if row not in expected_rows[row.version]:
             raise ViolationError("partial or wrong window", f"{row} of {versions[row.version]}")
         for id_ in list_event_ids(versions[row.version].logic, row.key, row.start_second):
@@ -67,6 +70,15 @@ def check_rows(rows: Iterable[Row], versions: Mapping[int, Query], events: Seque
                 if start_shift == 0 or start_shift != end_shift:
                     raise ViolationError("repeated row", f"event {id_} is in {other} and in {row}")
             rows_by_event[id_].append(row)
+
+
+def check_disjoint_rows(rows_by_destination: Iterable[Iterable[Row]]) -> None:
+    """A version whose sink has moved writes each row to only one of its destinations."""
+    seen_rows: set[Row] = set()
+    for rows in map(set, rows_by_destination):
+        if repeated_rows := seen_rows & rows:
+            raise ViolationError("repeated row", f"{min(repeated_rows)} is in two destinations")
+        seen_rows |= rows
 
 
 def find_missing_rows(query: Query, rows: Iterable[Row], events: Sequence[Event]) -> list[Row]:

@@ -13,10 +13,10 @@ from typing import Any
 
 from kafka_driver import KafkaDriver
 
-from .checker import ViolationError
+from .checker import ViolationError, check_disjoint_rows
 from .edits import PROFILE_EDIT_KINDS
 from .endpoints import START_TIME
-from .job import Job, Query
+from .job import Destination, Job, Query
 from .sequence import JOB_ARGUMENTS, LifecycleSequence, Settings
 
 STEP_KINDS = ["edit", "restart", "pause"]
@@ -93,14 +93,21 @@ class ClusterSequence(LifecycleSequence):
             if (old.logic, old.destination, old.is_active) == (new.logic, new.destination, new.is_active):
                 continue
             if (switch_second := self._find_switch_second(new)) is None:
-                self._outgoing_versions = [
-                    query for query in self._outgoing_versions if query.destination != old.destination
-                ]
+                self._release_outgoing_versions(old.destination, new.destination)
                 continue
             self._record_step("switch")
             self._outgoing_versions.append(dataclasses.replace(old, until_required_second=switch_second))
             queries[index] = dataclasses.replace(new, first_required_second=switch_second)
         return dataclasses.replace(job, queries=tuple(queries))
+
+    def _release_outgoing_versions(self, old_destination: Destination, new_destination: Destination) -> None:
+        """Their open windows are now in a gap. If the sink has moved, they write those to `new_destination`."""
+        for query in [query for query in self._outgoing_versions if query.destination == old_destination]:
+            self._outgoing_versions.remove(query)
+            if new_destination != old_destination:
+                moved_query = dataclasses.replace(query, destination=new_destination, is_active=False)
+                self._outgoing_versions.append(moved_query)
+                self._versions[new_destination][query.version] = moved_query
 
     def _find_switch_second(self, new: Query) -> int | None:
         pattern = rf"'{new.table_name}(?:_[0-9a-f]{{16}})?(?:_\d+)*' is (.*)"
@@ -108,6 +115,10 @@ class ClusterSequence(LifecycleSequence):
         if match := re.search("finishes the windows that start before (.*),", effect):
             return int((datetime.datetime.fromisoformat(f"{match[1]}Z") - START_TIME).total_seconds())
         return None
+
+    def _check_destinations(self) -> None:
+        super()._check_destinations()
+        check_disjoint_rows(snapshots[-1].rows for snapshots in self._snapshots.values())
 
     def _list_emitting_queries(self) -> list[Query]:
         return super()._list_emitting_queries() + self._outgoing_versions
