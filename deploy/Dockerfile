@@ -1,4 +1,4 @@
-# From the project's root: docker build --file deploy/Dockerfile --tag lockstep:0.4.0 .
+# From the project's root: docker build --file deploy/Dockerfile --tag lockstep:0.5.0 .
 FROM debian:12 AS build
 RUN apt-get update && apt-get install --yes --no-install-recommends make
 WORKDIR /source

@@ -77,11 +77,11 @@ def test_upgrade_can_be_rolled_back_until_the_version_rises(cluster, tmp_path):
     for index in range(2):
         cluster.replace_node(index, NEXT_BINARY, "--upgrade-delay", "10s")
     wait_for_checkpoints(tmp_path, "job", 3)
-    assert get_status(tmp_path)["cluster_version"] == 3
+    assert get_status(tmp_path)["cluster_version"] == 4
 
     cluster.replace_node(2, NEXT_BINARY, "--upgrade-delay", "10s")
-    wait_until(lambda: "cluster version 4" in cluster.run_next_release("status"), "the version to rise")
-    assert "has format version 4" in cluster.start_node(BINARY).wait_for_exit(FAILED_STATUS)
+    wait_until(lambda: "cluster version 5" in cluster.run_next_release("status"), "the version to rise")
+    assert "has format version 5" in cluster.start_node(BINARY).wait_for_exit(FAILED_STATUS)
     cluster.verify_upgraded_job()
 
 
@@ -90,6 +90,6 @@ def test_incompatible_release_is_ready_and_waits_for_the_last_older_node(cluster
     for index in range(2):
         assert cluster.replace_node(index, NEXT_BINARY, environment=environment)["awaits_older_nodes"]
         assert "whose nodes have an earlier release" in cluster.nodes[index].read_log()
-    assert get_status(tmp_path)["cluster_version"] == 3
+    assert get_status(tmp_path)["cluster_version"] == 4
     cluster.replace_node(2, NEXT_BINARY, environment=environment)
     cluster.verify_upgraded_job()

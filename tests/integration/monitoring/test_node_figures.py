@@ -56,7 +56,7 @@ def test_page_shows_nodes_and_tells_queries_apart(page, tmp_path):
         submit_job(tmp_path, "sessions.sql")
         page.goto(f"{url}/#live")
         expect(page.locator("#nodes tbody tr")).to_have_text([re.compile(r"\d\.\d+\.[\d.]+%[\d.]+ \w*B50%")] * 2)
-        expect(page.locator("#node-summary")).to_contain_text("nodes recommended · cluster version 3")
+        expect(page.locator("#node-summary")).to_contain_text("nodes recommended · cluster version 4")
         page.get_by_label("Filter by sink").fill("scores")
 
         page.get_by_role("link", name="sessions").click()
