@@ -21,20 +21,19 @@ constexpr size_t kMaxTaskCount = 8;
 
 struct Block {
   proto::Extent extent;
-  KeyGroupRange key_groups;  // All of them if the copy keeps every row.
-  size_t key_column_count = 0;
+  BlockFilter filter;
 };
 
 void CopyBlocks(const std::vector<Block>& blocks, StateCache& cache) {
   std::vector<proto::Extent> extents(blocks.size());
   std::ranges::transform(blocks, extents.begin(), &Block::extent);
   ReadExtents(cache.uncached_store(), extents, [&](size_t index, std::string_view bytes) {
-    const auto& [extent, key_groups, key_column_count] = blocks[index];
-    if (key_groups == KeyGroupRange{}) {
-      cache.AddDownloadedBlock(extent, key_groups, bytes);
+    const auto& [extent, filter] = blocks[index];
+    if (filter.KeepsAllRows()) {
+      cache.AddDownloadedBlock(extent, filter, bytes);
     } else {
-      cache.AddDownloadedBlock(extent, key_groups,
-                               FilterStateEntries(std::string(bytes), key_column_count, key_groups));
+      cache.AddDownloadedBlock(extent, filter,
+                               FilterStateEntries(std::string(bytes), filter.key_column_count, filter.key_groups));
     }
   });
 }
@@ -74,11 +73,11 @@ void BlockDownload::AddBlock(const proto::Extent& extent, KeyGroupRange key_grou
   const uint32_t written_count = extent.selection().written_key_group_count();
   const bool is_filtered = key_column_count != 0 && key_groups.size() < written_count;
   const uint64_t copy_bytes = is_filtered ? extent.size() * key_groups.size() / written_count : extent.size();
-  if (copy_bytes >= free_bytes_ || queue_->cache->HasBlock(extent, key_groups)) return;
+  if (copy_bytes >= free_bytes_ || queue_->cache->HasBlock(extent, {key_groups, key_column_count})) return;
   free_bytes_ -= copy_bytes;
   Request*& request = requests_[extent.key()];
   if (request == nullptr) request = &queue_->requests.emplace_back();
-  request->blocks.push_back({extent, is_filtered ? key_groups : KeyGroupRange{}, key_column_count});
+  request->blocks.push_back({extent, {is_filtered ? key_groups : KeyGroupRange{}, key_column_count}});
 }
 
 void BlockDownload::Start(size_t memory_limit) {

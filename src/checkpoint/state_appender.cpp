@@ -42,7 +42,7 @@ proto::Extent StateAppender::WriteBlock(std::string bytes, KeyGroupRange key_gro
 proto::Extent StateAppender::CopyBlock(const proto::Extent& extent, size_t key_column_count,
                                        const ExtentWriter& write_extent) const {
   const KeyGroupRange key_groups = GetKeyGroups(extent.selection());
-  std::string bytes = cache_->ReadBlock(extent, key_groups);
+  std::string bytes = cache_->ReadBlock(extent, {key_groups, key_column_count});
   if (HasForeignRows(extent.selection())) bytes = FilterStateEntries(std::move(bytes), key_column_count, key_groups);
   return WriteBlock(std::move(bytes), key_groups, write_extent);
 }

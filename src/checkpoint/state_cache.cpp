@@ -15,14 +15,14 @@ constexpr Duration kSuspensionTime = std::chrono::seconds(3);
 }  // namespace
 
 struct StateCache::BlockCopy {
-  BlockCopy(std::shared_ptr<StateCacheFile> cache_file, KeyGroupRange key_groups, std::string_view bytes)
-      : owner(std::move(cache_file)), key_groups(key_groups), size(bytes.size()), extent(owner->file, bytes) {
+  BlockCopy(std::shared_ptr<StateCacheFile> cache_file, BlockFilter filter, std::string_view bytes)
+      : owner(std::move(cache_file)), filter(filter), size(bytes.size()), extent(owner->file, bytes) {
     owner->used_bytes += size;
   }
   ~BlockCopy() { owner->used_bytes -= size; }
 
   const std::shared_ptr<StateCacheFile> owner;
-  const KeyGroupRange key_groups;
+  const BlockFilter filter;
   const size_t size;
   const SpillFile::Extent extent;
 };
@@ -40,17 +40,17 @@ uint64_t StateCache::GetFreeBytes() const {
 }
 
 std::shared_ptr<const StateCache::BlockCopy> StateCache::FindCopy(const proto::Extent& extent,
-                                                                  KeyGroupRange key_groups) const {
+                                                                  BlockFilter filter) const {
   const MutexLock lock(mutex_);
   for (auto [entry, end] = copies_.equal_range(GetExtentId(extent)); entry != end; ++entry) {
-    if (entry->second->key_groups.Contains(key_groups)) return entry->second;
+    if (entry->second->filter.Contains(filter)) return entry->second;
   }
   return nullptr;
 }
 
-std::string StateCache::ReadBlock(const proto::Extent& extent, KeyGroupRange key_groups) {
+std::string StateCache::ReadBlock(const proto::Extent& extent, BlockFilter filter) {
   transferred_bytes_ += extent.size();
-  if (const std::shared_ptr<const BlockCopy> copy = FindCopy(extent, key_groups)) {
+  if (const std::shared_ptr<const BlockCopy> copy = FindCopy(extent, filter)) {
     try {
       std::string bytes;
       bytes.reserve(copy->size + Page::kPadding);
@@ -64,11 +64,11 @@ std::string StateCache::ReadBlock(const proto::Extent& extent, KeyGroupRange key
   return ReadExtent(*store_, extent);
 }
 
-void StateCache::AddDownloadedBlock(const proto::Extent& extent, KeyGroupRange key_groups, std::string_view bytes) {
+void StateCache::AddDownloadedBlock(const proto::Extent& extent, BlockFilter filter, std::string_view bytes) {
   transferred_bytes_ += bytes.size();
   if (bytes.size() >= GetFreeBytes()) return;
   try {
-    auto copy = std::make_shared<const BlockCopy>(options_.file, key_groups, bytes);
+    auto copy = std::make_shared<const BlockCopy>(options_.file, filter, bytes);
     const MutexLock lock(mutex_);
     copies_.emplace(GetExtentId(extent), std::move(copy));
   } catch (const std::runtime_error& error) {

@@ -29,6 +29,17 @@ struct StateCacheOptions {
   bool copies_all_blocks = false;
 };
 
+// Selects the rows of a block by the key in their first columns. Operators with other keys can share an extent.
+struct BlockFilter {
+  KeyGroupRange key_groups;
+  size_t key_column_count = 0;
+
+  bool KeepsAllRows() const { return key_groups == KeyGroupRange{}; }
+  bool Contains(const BlockFilter& other) const {
+    return KeepsAllRows() || (key_column_count == other.key_column_count && key_groups.Contains(other.key_groups));
+  }
+};
+
 // One node's access to the stored state of one job. It outlives attempts, and keeps local copies of that state.
 //
 // A copy is found only by an extent that a manifest refers to, whose bytes never change. So it cannot be stale, and one
@@ -53,12 +64,10 @@ class StateCache {
   // Increases while state is downloaded, restored or written.
   uint64_t transferred_bytes() const { return transferred_bytes_; }
 
-  // A copy of a block may lack the state rows outside `key_groups`.
-  bool HasBlock(const proto::Extent& extent, KeyGroupRange key_groups) const {
-    return FindCopy(extent, key_groups) != nullptr;
-  }
-  std::string ReadBlock(const proto::Extent& extent, KeyGroupRange key_groups);
-  void AddDownloadedBlock(const proto::Extent& extent, KeyGroupRange key_groups, std::string_view bytes);
+  // A copy of a block may lack the state rows outside `filter`.
+  bool HasBlock(const proto::Extent& extent, BlockFilter filter) const { return FindCopy(extent, filter) != nullptr; }
+  std::string ReadBlock(const proto::Extent& extent, BlockFilter filter);
+  void AddDownloadedBlock(const proto::Extent& extent, BlockFilter filter, std::string_view bytes);
   void AddWrittenBlock(const proto::Extent& extent, std::string_view bytes);
 
   // Returns the instance that this node has written, if it is retained, or else one that reads the store.
@@ -71,7 +80,7 @@ class StateCache {
  private:
   struct BlockCopy;
 
-  std::shared_ptr<const BlockCopy> FindCopy(const proto::Extent& extent, KeyGroupRange key_groups) const;
+  std::shared_ptr<const BlockCopy> FindCopy(const proto::Extent& extent, BlockFilter filter) const;
   void SuspendCopying(std::string_view reason);
 
   const std::shared_ptr<ObjectStore> store_;

@@ -78,9 +78,9 @@ class StateReader {
     auto ranges = key_groups_ | std::views::filter(std::bind_front(&KeyGroupRange::Overlaps, selected));
     const KeyGroupRange needed = selected.Intersect({ranges.front().begin, ranges.back().end});
     if (downloads_blocks_) opened_.download->AddBlock(extent, needed, key_column_count);
-    return [cache = cache_, download = opened_.download, extent, needed] {
-      if (!cache->HasBlock(extent, needed)) download->WaitForObject(extent.key());
-      return cache->ReadBlock(extent, needed);
+    return [cache = cache_, download = opened_.download, extent, filter = BlockFilter{needed, key_column_count}] {
+      if (!cache->HasBlock(extent, filter)) download->WaitForObject(extent.key());
+      return cache->ReadBlock(extent, filter);
     };
   }
 

@@ -2,10 +2,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "common/mutex.h"
 #include "state/key_hash.h"
 #include "types/batch.h"
 
@@ -24,17 +25,20 @@ class StateObject {
   // must not be read after a snapshot that does not name it.
   virtual std::string ReadRange(uint64_t offset, uint64_t size) const = 0;
 
-  // Returns the object's only reader, which the first call constructs from `arguments`. What it caches outlives the
-  // operator instances that use it.
+  // Returns the reader for `description`, which the first such call constructs from `arguments`. `description` must
+  // have all that the reader knows beyond the object, since blocks with other headers can name equal bytes through one
+  // instance. What a reader caches outlives the operator instances that use it.
   template <typename Reader, typename... Arguments>
-  Reader& GetOrCreateReader(const Arguments&... arguments) const {
-    std::call_once(reader_flag_, [&] { reader_ = std::make_shared<Reader>(arguments...); });
-    return *static_cast<Reader*>(reader_.get());
+  Reader& GetOrCreateReader(std::string description, const Arguments&... arguments) const {
+    const MutexLock lock(mutex_);
+    std::shared_ptr<void>& reader = readers_[std::move(description)];
+    if (reader == nullptr) reader = std::make_shared<Reader>(arguments...);
+    return *static_cast<Reader*>(reader.get());
   }
 
  private:
-  mutable std::once_flag reader_flag_;
-  mutable std::shared_ptr<void> reader_;
+  mutable Mutex mutex_;
+  mutable std::map<std::string, std::shared_ptr<void>> readers_ ABSL_GUARDED_BY(mutex_);
 };
 
 // An immutable part of an operator's state, and the unit of incremental checkpoints and of spilling.

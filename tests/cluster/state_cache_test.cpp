@@ -67,9 +67,14 @@ TEST_F(StateCacheTest, DownloadedBlocksNeedNoStoreUntilTheyAreRetired) {
 }
 
 TEST_F(StateCacheTest, CopyWithFewerKeyGroupsIsNotUsed) {
-  cache_->AddDownloadedBlock(first_, {10, 20}, "irs");
-  EXPECT_EQ(cache_->ReadBlock(first_, {12, 20}), "irs");
-  EXPECT_EQ(cache_->ReadBlock(first_, {12, 21}), "first");
+  cache_->AddDownloadedBlock(first_, {{10, 20}, 1}, "irs");
+  EXPECT_EQ(cache_->ReadBlock(first_, {{12, 20}, 1}), "irs");
+  EXPECT_EQ(cache_->ReadBlock(first_, {{12, 21}, 1}), "first");
+}
+
+TEST_F(StateCacheTest, CopyFilteredByAnotherKeyIsNotUsed) {
+  cache_->AddDownloadedBlock(first_, {{10, 20}, 1}, "irs");
+  EXPECT_EQ(cache_->ReadBlock(first_, {{10, 20}, 2}), "first");
 }
 
 TEST_F(StateCacheTest, CorruptOrEmptyDiskGivesTheStoredBytes) {

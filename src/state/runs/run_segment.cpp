@@ -55,7 +55,13 @@ RunSegment::RunSegment(const SegmentInfo& info, const StateObject& object, std::
 SegmentPtr RunSegment::Open(const SegmentInfo& info, const std::shared_ptr<const StateObject>& object,
                             const std::shared_ptr<PageAllocator>& pages) {
   LOCKSTEP_CHECK(object != nullptr, "a segment of {} entries has no object", info.entry_count);
-  return {object, &object->GetOrCreateReader<RunSegment>(info, *object, pages)};
+  static_assert(std::has_unique_object_representations_v<SegmentInfo>);
+  std::string description;
+  ByteWriter(description).Write(info);
+  RunSegment& segment = object->GetOrCreateReader<RunSegment>(std::move(description), info, *object, pages);
+  LOCKSTEP_CHECK(segment.info() == info, "a segment with base lifetime {} is opened for one with {}",
+                 segment.info().base_lifetime, info.base_lifetime);
+  return {object, &segment};
 }
 
 SegmentPtr RunSegment::Create(SegmentInfo info, std::string bytes, const std::shared_ptr<PageAllocator>& pages) {

@@ -48,6 +48,8 @@ struct SegmentInfo {
   int64_t max_time = kMinWatermark;
   int64_t max_expiry_time = kMinWatermark;
   uint64_t metadata_checksum = 0;  // Of what follows the blocks.
+
+  bool operator==(const SegmentInfo&) const = default;
 };
 
 class RunSegment;
@@ -67,7 +69,7 @@ class RunSegment {
 
   static SegmentPtr Create(SegmentInfo info, std::string bytes, const std::shared_ptr<PageAllocator>& pages);
 
-  // Performs no I/O. Calls with one `object` return one segment.
+  // Performs no I/O. Calls with equal `info` and one `object` return one segment.
   static SegmentPtr Open(const SegmentInfo& info, const std::shared_ptr<const StateObject>& object,
                          const std::shared_ptr<PageAllocator>& pages);
   static std::shared_ptr<const StateObject> GetObject(const SegmentPtr& segment) {
