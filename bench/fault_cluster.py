@@ -21,6 +21,7 @@ from server_process import LOOPBACK_HOST, find_free_port, wait_until
 
 from tools.promise_check.record import Fault
 from tools.promise_check.store_observer import get_time_ms
+from tools.promise_check.store_reader import StoreReader
 
 CUTS = ["cut-all", "cut-input", "cut-output", "cut-peers", "cut-store", "cut-brokers", "cut-database"]
 NODE_ACTIONS = ["kill", "restart", "pause", "leave", "slow", *CUTS]
@@ -65,6 +66,7 @@ class FaultCluster:
             os.environ.setdefault("LOCKSTEP_TOKEN", secrets.token_hex(32))
         self._store = cleanup.enter_context(MinioServer(directory / "minio", host=host))
         os.environ |= self._store.get_environment()
+        StoreReader(arguments.store).enable_versioning()
         settings = {"log.index.size.max.bytes": 128 << 10}
         self._kafka = cleanup.enter_context(
             KafkaCluster(directory / "kafka", arguments.brokers, settings=settings, java_options=("-Xmx2g",), host=host)

@@ -178,10 +178,7 @@ class StoreObserver:
         if manifest_key == self._manifest_key:
             return None
         self._manifest_key = manifest_key
-        if (manifest := self._store.read_message(manifest_key)) is None:
-            # Around an edit, a manifest can be replaced within 100 ms.
-            print(f"{manifest_key} was deleted before it was read; its rows may be reported as early", flush=True)
-            return None
+        manifest = self._read_referenced_message(manifest_key)
         self._index_extents = [parse_fields(get_bytes(parse_fields(part), 2)) for part in manifest[7]]
         if get_number(manifest, 4) == 0:
             return None
@@ -191,7 +188,8 @@ class StoreObserver:
         return parse_checkpoint(manifest, self._definitions[definition_key], self._query_row_counts)
 
     def _read_referenced_message(self, key: str) -> Fields:
-        message = self._store.read_message(key)
+        """At an edit or at the end of a job, a manifest can be replaced and deleted between two polls."""
+        message = self._store.read_message(key) or self._store.read_deleted_message(key)
         if message is None:
-            raise RuntimeError(f"{key} was deleted before it was read, so the record would be incomplete")
+            raise RuntimeError(f"{key} was deleted before it was read; enable versioning for the store's bucket")
         return message

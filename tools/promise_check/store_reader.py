@@ -12,7 +12,6 @@ from urllib.parse import quote, urlencode, urlsplit
 from xml.etree import ElementTree
 
 HEADER_SIZE = 16
-EMPTY_BODY_HASH = hashlib.sha256().hexdigest()
 
 # The values of a Protocol Buffers message by field number: int for varints, bytes otherwise.
 Fields = defaultdict[int, list[Any]]
@@ -85,6 +84,20 @@ class StoreReader:
         body = self.read_object(key)
         return None if body is None else parse_fields(body[HEADER_SIZE:])
 
+    def read_deleted_message(self, key: str) -> Fields | None:
+        """Returns the last version of the object, or None if the bucket has kept none."""
+        page = ElementTree.fromstring(self._send_request("", {"versions": "", "prefix": self._prefix + key}) or b"")
+        if (version_id := page.findtext("{*}Version/{*}VersionId")) is None:
+            return None
+        body = self._send_request(self._prefix + key, {"versionId": version_id})
+        return None if body is None else parse_fields(body[HEADER_SIZE:])
+
+    def enable_versioning(self) -> None:
+        """Makes a bucket of MinIO keep the deleted objects, except for the store's parts."""
+        exclusion = f"<ExcludedPrefixes><Prefix>{self._prefix}parts/</Prefix></ExcludedPrefixes>"
+        body = f"<VersioningConfiguration><Status>Enabled</Status>{exclusion}</VersioningConfiguration>"
+        self._send_request("", {"versioning": ""}, "PUT", body.encode())
+
     def list_objects(self, prefix: str = "") -> dict[str, int]:
         """Returns the sizes by key."""
         query = {"list-type": "2", "prefix": self._prefix + prefix}
@@ -97,21 +110,26 @@ class StoreReader:
             if not query["continuation-token"]:
                 return sizes
 
-    def _send_request(self, key: str, query: Mapping[str, str]) -> bytes | None:
+    def _send_request(
+        self, key: str, query: Mapping[str, str], method: str = "GET", payload: bytes = b""
+    ) -> bytes | None:
         path, query_text = quote(f"/{self._bucket}/{key}"), urlencode(sorted(query.items()), quote_via=quote)
-        self._connection.request("GET", f"{path}?{query_text}", headers=self._sign_request(path, query_text))
+        self._connection.request(
+            method, f"{path}?{query_text}", payload, self._sign_request(method, path, query_text, payload)
+        )
         response = self._connection.getresponse()
         body = response.read()
         if response.status not in (200, 404):
-            raise RuntimeError(f"GET {path} failed with HTTP status {response.status}")
+            raise RuntimeError(f"{method} {path} failed with HTTP status {response.status}")
         return body if response.status == 200 else None
 
-    def _sign_request(self, path: str, query_text: str) -> dict[str, str]:
+    def _sign_request(self, method: str, path: str, query_text: str, payload: bytes) -> dict[str, str]:
         """Returns the headers of AWS Signature Version 4."""
         timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-        headers = {"host": self._host, "x-amz-content-sha256": EMPTY_BODY_HASH, "x-amz-date": timestamp}
+        payload_hash = hashlib.sha256(payload).hexdigest()
+        headers = {"host": self._host, "x-amz-content-sha256": payload_hash, "x-amz-date": timestamp}
         header_lines, header_names = "".join(f"{name}:{value}\n" for name, value in headers.items()), ";".join(headers)
-        request = "\n".join(["GET", path, query_text, header_lines, header_names, EMPTY_BODY_HASH])
+        request = "\n".join([method, path, query_text, header_lines, header_names, payload_hash])
         scope = f"{timestamp[:8]}/{os.environ.get('AWS_REGION', 'us-east-1')}/s3/aws4_request"
         signed_text = f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
         digest = f"AWS4{os.environ['AWS_SECRET_ACCESS_KEY']}".encode()

@@ -5,11 +5,9 @@ import re
 
 import pytest
 from csv_skip_jobs import add_content_hashes
-from file_input_jobs import CSV_SOURCE
+from file_input_jobs import CSV_SOURCE, commit_file_prefix, write_two_column_job
 from kafka_jobs import read_file_ids, run_job, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
-from refusable_jobs import run_for_status
-from server_process import wait_until
 
 
 @pytest.mark.parametrize("option", [{"csv.ignore-parse-errors": "true"}, {"scan.skip.records": "input.csv:0"}])
@@ -70,20 +68,18 @@ def test_a_blank_csv_line_needs_a_valid_event_time(milliseconds, expected_ids, t
 
 @pytest.mark.parametrize("skipped_id", [None, 99_000])
 def test_blank_csv_lines_become_rows_once_an_edited_job_reads_one_column(skipped_id, tmp_path):
-    """A blank line follows each record. A malformed last line keeps the first version from finishing."""
+    """A blank line follows each record."""
     record_count = 100_000
     text = "".join(f"1,{index + 1}\n\n" for index in range(record_count))
-    (tmp_path / "input.csv").write_text(text + "x,y\n")
+    (tmp_path / "input.csv").write_text(text)
     source = CSV_SOURCE | ({"scan.skip.records": f"input.csv:{skipped_id - 1}"} if skipped_id else {})
-    write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
+    write_two_column_job(tmp_path, source, "a")
     if skipped_id:
         add_content_hashes(tmp_path)
-    sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE others (a INT) WITH ('connector' = 'blackhole');"
-    (tmp_path / "job.sql").write_text(sql + "INSERT INTO others SELECT a FROM events")
-    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
-    wait_until(lambda: run_for_status(tmp_path, "run", "job.sql", *options) and read_file_ids(tmp_path), "a checkpoint")
+    commit_file_prefix(tmp_path, record_count)
     (tmp_path / "input.csv").write_text(text + f"1,{record_count + 1}\n\n")
-    (tmp_path / "job.sql").write_text(sql + "INSERT INTO others SELECT b FROM events")
+    sql = (tmp_path / "job.sql").read_text()
+    (tmp_path / "job.sql").write_text(sql.replace("others SELECT a", "others SELECT b"))
     run_lockstep(tmp_path, "run", "job.sql", "--allow-changes")
     ids = read_file_ids(tmp_path)
     assert [id_ for id_ in ids if id_] == [id_ for id_ in range(1, record_count + 2) if id_ != skipped_id]

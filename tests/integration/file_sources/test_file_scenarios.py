@@ -67,7 +67,10 @@ def test_outliers_harm_no_other_record(interval_seconds, jumps, tmp_path):
     for offset, jump_seconds in jumps.items():
         partitions[1][offset] = format_event(offset * interval_seconds + jump_seconds)
     write_partitions(tmp_path / "input", partitions)
-    with ObservedJob(write_event_job(tmp_path), *SLOW_OPTIONS, "--nodes", 2) as job:
+    # Nothing reads the pipe, so the job cannot finish before its status has the outlier.
+    blocked = ("blocked", RESULT_COLUMNS, {"connector": "print"}, "SELECT t, k, k, score FROM events")
+    write_event_job(tmp_path, other_queries=[blocked])
+    with ObservedJob(tmp_path, *SLOW_OPTIONS, "--nodes", 2, stdout=subprocess.PIPE) as job:
         job.wait_for_outlier(1, 0)
     verify_job(tmp_path)
     assert finish_job(tmp_path)["late_rows"] == 0

@@ -6,13 +6,12 @@ import subprocess
 import pytest
 from adoption_jobs import preview_edit, set_time_zone
 from event_jobs import ObservedJob
-from file_input_jobs import CSV_SOURCE
+from file_input_jobs import CSV_SOURCE, commit_file_prefix, write_two_column_job
 from hoisting_jobs import CLOCK_QUERY, WINDOWS, format_query
 from kafka_driver import Message
-from kafka_jobs import read_file_ids, write_job
+from kafka_jobs import read_file_ids
 from lockstep_command import BINARY, FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from refusable_jobs import run_for_status
-from server_process import wait_until
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("edit_side_effects")
@@ -28,18 +27,17 @@ def test_a_suggested_skip_hides_no_valid_record_after_another_edit(last_expressi
     """A blank line follows each record. It is a row unless the job also reads the column `a`."""
     ids = range(1, 300_001)
     malformed_id = 150_000
-    (tmp_path / "input.csv").write_text("".join(f"1,{'x' if id_ == malformed_id else id_}\n\n" for id_ in ids))
+    text = "".join(f"1,{id_}\n\n" for id_ in ids)
+    (tmp_path / "input.csv").write_text(text)
     skip_entries = []
 
     def write_version(expression):
         source = CSV_SOURCE | ({"scan.skip.records": ";".join(skip_entries)} if skip_entries else {})
-        write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
-        sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE others (a INT) WITH ('connector' = 'blackhole');"
-        (tmp_path / "job.sql").write_text(sql + f"INSERT INTO others SELECT {expression} FROM events")
+        write_two_column_job(tmp_path, source, expression)
 
     write_version("a")
-    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
-    wait_until(lambda: run_for_status(tmp_path, "run", "job.sql", *options) and read_file_ids(tmp_path), "a checkpoint")
+    commit_file_prefix(tmp_path, malformed_id)
+    (tmp_path / "input.csv").write_text(text.replace(f",{malformed_id}\n", ",x\n"))
     command = [BINARY, "run", "job.sql", "--allow-changes", "--parallelism", "1", "--checkpoint-interval", "1h"]
 
     def run_version(expression):

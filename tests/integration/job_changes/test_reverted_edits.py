@@ -4,11 +4,9 @@ import re
 import subprocess
 
 import pytest
-from file_input_jobs import CSV_SOURCE
-from kafka_jobs import read_file_ids, write_job
+from file_input_jobs import CSV_SOURCE, commit_file_prefix, write_two_column_job
+from kafka_jobs import read_file_ids
 from lockstep_command import BINARY
-from refusable_jobs import run_for_status
-from server_process import wait_until
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("reverted_edits")
@@ -19,15 +17,13 @@ def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(last_colum
     """The only blank line has an offset while the job reads one column. With "b", the edit is not reverted."""
     ids = range(1, 300_001)
     malformed_id = 150_000
-    special_lines = {malformed_id: "1,x\n", malformed_id - 1: f"\n1,{malformed_id - 1}\n"}
-    (tmp_path / "input.csv").write_text("".join(special_lines.get(id_, f"1,{id_}\n") for id_ in ids))
+    text = "".join(f"\n1,{id_}\n" if id_ == malformed_id - 1 else f"1,{id_}\n" for id_ in ids)
+    (tmp_path / "input.csv").write_text(text)
     skip_entries = []
 
     def write_version(column):
         source = CSV_SOURCE | ({"scan.skip.records": ";".join(skip_entries)} if skip_entries else {})
-        write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
-        sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE others (a INT) WITH ('connector' = 'blackhole');"
-        (tmp_path / "job.sql").write_text(sql + f"INSERT INTO others SELECT {column} FROM events")
+        write_two_column_job(tmp_path, source, column)
 
     def run_version(column):
         """Returns the suggested entries of 'scan.skip.records'."""
@@ -37,8 +33,8 @@ def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(last_colum
         return re.findall(r"add '(input\.csv\S*:\d+@\w+)'", result.stderr)
 
     write_version("a")
-    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
-    wait_until(lambda: run_for_status(tmp_path, "run", "job.sql", *options) and read_file_ids(tmp_path), "a checkpoint")
+    commit_file_prefix(tmp_path, malformed_id - 1)
+    (tmp_path / "input.csv").write_text(text.replace(f",{malformed_id}\n", ",x\n"))
     original_entries = run_version("a")
     run_version("b")
     skip_entries += original_entries

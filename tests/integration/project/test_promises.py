@@ -10,9 +10,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from background_process import RunningJob
 from cluster_client import get_status, start_cluster, wait_for_checkpoints, wait_for_nodes
 from lockstep_command import BINARY
 from minio_server import BUCKET, MinioServer
+
+from tools.promise_check.store_reader import StoreReader
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[3]
 STORE = f"s3://{BUCKET}/promises"
@@ -39,6 +42,7 @@ def test_promises_hold_when_the_leader_is_killed(kafka, tmp_path, monkeypatch):
     with ExitStack() as stack:
         for name, value in stack.enter_context(MinioServer(tmp_path / "minio")).get_environment().items():
             monkeypatch.setenv(name, value)
+        StoreReader(STORE).enable_versioning()
         cluster = stack.enter_context(start_cluster(tmp_path, 3, "--store", STORE))
         wait_for_nodes(tmp_path, 3, "--store", STORE)
         recording = subprocess.Popen(build_command("record", directory, *options.split()), cwd=PROJECT_DIRECTORY)
@@ -53,3 +57,27 @@ def test_promises_hold_when_the_leader_is_killed(kafka, tmp_path, monkeypatch):
     shutil.rmtree(directory / "expected")
     (directory / "reference.json").unlink()
     check_record(directory, "--reference-sinks", "bidder_count_10s")
+
+
+def test_the_recorder_reads_the_manifests_that_the_job_has_already_deleted(require_micromamba, tmp_path, monkeypatch):
+    with MinioServer(tmp_path / "minio") as server:
+        for name, value in server.get_environment().items():
+            monkeypatch.setenv(name, value)
+        store = StoreReader(STORE)
+        store.enable_versioning()
+        (tmp_path / "job.sql").write_text(
+            "CREATE TABLE numbers (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '10');"
+            "CREATE TABLE copies WITH ('connector' = 'blackhole') AS SELECT * FROM numbers;"
+        )
+        with RunningJob(tmp_path, "--store", STORE) as job:
+            manifests = {}
+
+            def has_deleted_manifest():
+                keys = store.list_objects("manifests/")
+                manifests.update({key: message for key in keys if (message := store.read_message(key))})
+                return manifests.keys() - keys.keys()
+
+            job.wait_until(has_deleted_manifest, "the deletion of a manifest")
+        key = min(has_deleted_manifest())
+        assert store.read_message(key) is None
+        assert store.read_deleted_message(key) == manifests[key]
