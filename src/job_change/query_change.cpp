@@ -441,6 +441,9 @@ class QueryChanges {
       if (FindMarkerBound(query.sink_index()) > GetSavedWatermark(manifest_, saved_indexes_[index]))
         RefuseRowsBehindMarker(index);
       RecordGapsOfMovedQuery(index);
+    } else {
+      CheckUpsertedRowsStayCurrent(plan_.logical_plan.queries[index], GetTable(saved_, query.sink_index()),
+                                   GetTable(current_, query.sink_index()), manifest_, has_failed_);
     }
     std::vector<std::string> changes = ListSettingChanges(saved_, current_);
     const Identity::Query& saved_query = saved_.queries(saved_indexes_[index]);

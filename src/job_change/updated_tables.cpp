@@ -1,22 +1,93 @@
 #include "job_change/updated_tables.h"
 
-#include "connectors/connector.h"
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_message.h"
+#include "physical/window_order.h"
+#include "plan/connector_traits.h"
 #include "plan/updating_results.h"
 
 namespace lockstep {
+namespace {
+
+using TableIdentity = proto::PlanIdentity::Table;
+
+constexpr const char* kKeyFieldsOption = "key.fields";
+
+bool HasReadInput(const Query& query, const proto::Manifest& manifest) {
+  const std::map<int, TablePtr> tables = ListScannedTables(*query.root);
+  return std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {
+    return tables.contains(progress.table_index()) && progress.row_count() != 0;
+  });
+}
+
+// Whether the PRIMARY KEY of `sink` has the columns of that of `saved`, of which only a hash is stored, in any order.
+bool HasSameKeyColumns(const TableDefinition& sink, const TableIdentity& saved) {
+  constexpr int kMaxPermutationCount = 362'880;  // All of 9 columns.
+  const auto option = std::ranges::find(saved.options(), kKeyFieldsOption, &proto::PlanIdentity::Option::key);
+  if (option == saved.options().end() || !sink.options.contains(kKeyFieldsOption)) return false;
+  std::vector<std::string> names = absl::StrSplit(sink.options.at(kKeyFieldsOption).value, ';');
+  for (int count = 0; count < kMaxPermutationCount; ++count) {
+    if (ComputeChecksum(absl::StrJoin(names, ";")) == option->value_hash()) return true;
+    std::ranges::next_permutation(names);
+  }
+  return false;
+}
+
+// Returns `saved` with the options of `current` that `is_selected` accepts.
+TableIdentity CopyOptions(TableIdentity saved, const TableIdentity& current, const auto& is_selected) {
+  const auto options = std::move(*saved.mutable_options());
+  saved.clear_options();
+  for (const auto& option : options) {
+    if (!is_selected(option.key())) *saved.add_options() = option;
+  }
+  for (const auto& option : current.options()) {
+    if (is_selected(option.key())) *saved.add_options() = option;
+  }
+  return saved;
+}
+
+}  // namespace
 
 void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& manifest, std::string_view edit,
                                  bool has_predecessor) {
-  if (!HasUpdatingResult(*query.root)) return;
-  const std::map<int, TablePtr> tables = ListScannedTables(*query.root);
-  const auto has_read_rows = [&](const proto::PartitionProgress& progress) {
-    return tables.contains(progress.table_index()) && progress.row_count() != 0;
-  };
-  if (!has_predecessor && std::ranges::none_of(manifest.progress(), has_read_rows)) return;
+  if (!HasUpdatingResult(*query.root) || (!has_predecessor && !HasReadInput(query, manifest))) return;
   throw PlanError(query.location,
                   "this query updates its results, so after {} table '{}' would not be its result over all input; run "
                   "it in a job of its own, with a new sink",
                   edit, query.sink->name);
+}
+
+void CheckUpsertedRowsStayCurrent(const Query& query, const TableIdentity& saved, const TableIdentity& current,
+                                  const proto::Manifest& manifest, bool has_failed) {
+  const ConnectorTraits traits = GetConnectorTraits(*query.sink);
+  if (!traits.upserts_rows || !query.NeedsOrderedPublication() || !HasReadInput(query, manifest)) return;
+  if (traits.is_changelog) {
+    // The rows of a key with a window belong to that window, so later windows may have a key of other columns.
+    const bool keeps_key = CanUpsertAcrossWindowStarts(query) || HasSameKeyColumns(*query.sink, saved);
+    const auto locates_messages = [&](const std::string& key) {
+      return key == kKeyFieldsOption ? keeps_key : key.starts_with("key.") || key == "sink.partitioner";
+    };
+    if (const auto changes = ListTableChanges(saved, CopyOptions(saved, current, locates_messages)); !changes.empty()) {
+      throw PlanError(query.location,
+                      "after a change of {}, later messages would not replace the earlier ones of their rows. Keep the "
+                      "earlier PRIMARY KEY and options, or {}",
+                      changes.front(),
+                      HasUpdatingResult(*query.root) ? "run the query in a job of its own, with a new sink"
+                                                     : "move the sink to a new topic, which keeps the state");
+    }
+  }
+  if (has_failed) return;
+  // The order of the key's columns means nothing to a database.
+  const auto is_harmless = [&](const std::string& key) {
+    return key == kKeyFieldsOption && HasSameKeyColumns(*query.sink, saved);
+  };
+  if (const auto changes = ListTableChanges(CopyOptions(saved, current, is_harmless), current); !changes.empty())
+    CheckUpdatedTableIsComplete(query, manifest, "a change of " + changes.front() + ",");
 }
 
 }  // namespace lockstep

@@ -13,4 +13,11 @@ namespace lockstep {
 void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& manifest, std::string_view edit,
                                  bool has_predecessor = false);
 
+// Throws PlanError if an edit of the sink of `query`, from `saved` to `current`, would leave rows in it that no later
+// row replaces: under their former message key, or with the former columns of a key that does not change again. The
+// columns of a job that `has_failed` may be repaired.
+void CheckUpsertedRowsStayCurrent(const Query& query, const proto::PlanIdentity::Table& saved,
+                                  const proto::PlanIdentity::Table& current, const proto::Manifest& manifest,
+                                  bool has_failed);
+
 }  // namespace lockstep

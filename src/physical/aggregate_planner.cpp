@@ -238,10 +238,22 @@ StreamId PlanDistinctCountMerge(const DistinctCountRewrite& rewrite, std::span<c
   return AggregatePlanner(input, requests, nodes, state_names).PlanUnordered();
 }
 
+// The order of an upsert sink depends on it (physical/window_order.h).
+void CheckDistribution(const LogicalNode& node, const PhysicalNode& final_node) {
+  const auto& aggregate = std::get<WindowAggregateNode>(node.operation);
+  const size_t key_count = std::get<OperatorStep>(final_node.step).inputs.front().key_columns.size();
+  LOCKSTEP_CHECK(key_count == aggregate.key_columns.size() || CanDistributeByWindow(aggregate),
+                 "{} is distributed by {} columns instead of its keys", DescribeNode(node), key_count);
+}
+
 }  // namespace
 
 std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node) {
   return DescribeAggregateOrderSensitivity(aggregate_node);
+}
+
+bool CanDistributeByWindow(const WindowAggregateNode& aggregate) {
+  return aggregate.time_column < 0 || CanRewriteDistinctCounts(aggregate);
 }
 
 std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
@@ -263,6 +275,7 @@ std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vec
     outputs.push_back(rewrite ? PlanDistinctCountMerge(*rewrite, remaining_outputs, input.settings, nodes, state_names)
                               : remaining_outputs.front());
     remaining_outputs = remaining_outputs.subspan(rewrite ? rewrite->branches.size() : 1);
+    CheckDistribution(*requests[outputs.size() - 1].node, nodes[outputs.back().node_index]);
   }
   return outputs;
 }

@@ -43,4 +43,7 @@ std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node);
 std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
                                      std::vector<PhysicalNode>& nodes, const StateNames& state_names = {});
 
+// Whether the operator that emits the results can be distributed by the window's start in addition to the keys.
+bool CanDistributeByWindow(const WindowAggregateNode& aggregate);
+
 }  // namespace lockstep

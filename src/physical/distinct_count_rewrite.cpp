@@ -113,15 +113,18 @@ void AddBranch(AggregateRequest request, std::span<const size_t> call_indexes, D
 
 }  // namespace
 
+bool CanRewriteDistinctCounts(const WindowAggregateNode& aggregate) {
+  return std::ranges::any_of(aggregate.aggregates, IsDistinctCount) &&
+         (aggregate.time_column < 0 || aggregate.window.spec.kind != WindowKind::kSession);
+}
+
 std::optional<DistinctCountRewrite> RewriteDistinctCounts(const AggregateRequest& request) {
   const WindowAggregateNode& aggregate = GetAggregate(request);
+  if (!CanRewriteDistinctCounts(aggregate)) return std::nullopt;
   std::vector<size_t> distinct_indexes;
   std::vector<size_t> other_indexes;
   for (size_t index = 0; index < aggregate.aggregates.size(); ++index) {
     (IsDistinctCount(aggregate.aggregates[index]) ? distinct_indexes : other_indexes).push_back(index);
-  }
-  if (distinct_indexes.empty() || (aggregate.time_column >= 0 && aggregate.window.spec.kind == WindowKind::kSession)) {
-    return std::nullopt;
   }
   DistinctCountRewrite rewrite{.merge = CreateMergeRequest(request)};
   AddBranch(CreateOtherCallsRequest(request), other_indexes, rewrite);

@@ -26,4 +26,7 @@ struct DistinctCountRewrite {
 // rows.
 std::optional<DistinctCountRewrite> RewriteDistinctCounts(const AggregateRequest& request);
 
+// Whether RewriteDistinctCounts returns a rewrite.
+bool CanRewriteDistinctCounts(const WindowAggregateNode& aggregate);
+
 }  // namespace lockstep

@@ -185,9 +185,11 @@ OperatorFactory PlanPlainShard(const ReplacedNode& node, OperatorStep& step, Str
 ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
   if (node.mode == ExecutionMode::kNative && IsUpdatingNode(*node.logical)) {
     step.spills_itself = true;
-    return [logical = node.logical](const OperatorContext& context) {
-      return HasOperation<TopNNode>(*logical) ? CreateTopNOperator(*logical, context.pages, context.timeline)
-                                              : CreateGroupAggregateOperator(*logical, context.pages, context.timeline);
+    const ChangeEmission emission = node.has_skippable_changes ? ChangeEmission::kEachChange : ChangeEmission::kMerged;
+    return [logical = node.logical, emission](const OperatorContext& context) {
+      return HasOperation<TopNNode>(*logical)
+                 ? CreateTopNOperator(*logical, context.pages, context.timeline, emission)
+                 : CreateGroupAggregateOperator(*logical, context.pages, context.timeline, emission);
     };
   }
   if (node.mode == ExecutionMode::kNative && HasOperation<DeduplicateNode>(*node.logical)) {

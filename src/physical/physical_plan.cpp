@@ -23,6 +23,7 @@
 #include "physical/window_order.h"
 #include "plan/failing_result_policy.h"
 #include "plan/result_bounds.h"
+#include "plan/updating_results.h"
 
 namespace lockstep {
 namespace {
@@ -61,6 +62,11 @@ std::vector<ExpressionPtr> ListIdentityCalcChecks(const ReplacedNode& node) {
     ++column;
   }
   return calc->checks;
+}
+
+bool CanFinalCalcsFail(const LogicalNode& root) {
+  const auto* calc = std::get_if<CalcNode>(&root.operation);
+  return calc != nullptr && (CanCalcFail(*calc) || CanFinalCalcsFail(*root.inputs.front()));
 }
 
 // Plans operators by ascending depth, so that all the aggregates over one stream are known together.
@@ -112,6 +118,8 @@ class PhysicalPlanner {
     }
     shared.node.needs_ordered_output |= node.needs_ordered_output || node.is_skippable;
     shared.node.feeds_state |= feeds_state;
+    shared.node.has_skippable_changes |= plan_.skips_failing_results && IsUpdatingNode(*node.logical) &&
+                                         CanFinalCalcsFail(*plan_.logical_plan.queries[query_index].root);
     shared.query_indexes.insert(query_index);
   }
 

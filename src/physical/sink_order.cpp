@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "native/sort_key.h"
 #include "physical/node_properties.h"
 #include "plan/lookback.h"
 #include "plan/updating_results.h"
@@ -63,12 +64,22 @@ class RankTransform final : public Transform {
         if (!times.IsNull(row)) ranks[row] = std::max(ranks[row], times.data<Timestamp>()[row].millis);
       }
     }
+    ColumnPtr tie_breakers;
+    if (rank_.window && !rank_.window->time_zone.IsUtc()) tie_breakers = EncodeWindowEnds(ranks);
     if (rank_.window) ConvertToFireTimes(*rank_.window, ranks);
     // The partition ids and positions locate the record of a later error.
-    return {input.row_count, input.columns, {std::move(column), input.order.partition_ids, input.order.positions}};
+    return {input.row_count,
+            input.columns,
+            {std::move(column), input.order.partition_ids, input.order.positions, std::move(tie_breakers)}};
   }
 
  private:
+  static ColumnPtr EncodeWindowEnds(std::span<const int64_t> window_ends) {
+    std::vector<std::string> sort_keys(window_ends.size());
+    for (size_t row = 0; row < sort_keys.size(); ++row) AppendSortKeyInteger(window_ends[row], sort_keys[row]);
+    return MakeSortKeyColumn(sort_keys);
+  }
+
   static void ConvertToFireTimes(const WindowSpec& window, std::span<int64_t> window_ends) {
     int64_t last_end = kMinWatermark;
     int64_t fire_time = kMinWatermark;

@@ -4,6 +4,8 @@
 
 // The rows of a sink with a SinkPartitioner are published by ascending rank (RowOrder::GetRanks). The rank of a source
 // row is that of its order key. That of a window's result is its fire time, and that of any other its event time.
+// All windows that end in a skipped hour have one fire time, so the results of windows in a local time zone also have
+// their end as the integer in RowOrder::sort_keys, which orders equal ranks.
 namespace lockstep {
 
 // Returns a stream with the rows of `input`, the output of the stateful `node`, and with their ranks.

@@ -6,6 +6,7 @@
 
 #include "native/reordering_operator.h"
 #include "native/window_ordering.h"
+#include "physical/aggregate_planner.h"
 #include "physical/node_properties.h"
 #include "plan/updating_results.h"
 
@@ -34,9 +35,9 @@ std::set<int> TraceColumns(const CalcNode& calc, const std::set<int>& output_col
 
 int CountLeftColumns(const LogicalNode& join) { return static_cast<int>(join.inputs.front()->schema.size()); }
 
-// Whether rows that are equal in the output `columns` come from one shard. Without keys, an aggregate has one shard,
-// and the other operators are distributed by window.
-bool DeterminesShard(const LogicalNode& node, const std::set<int>& columns) {
+// Whether rows that are equal in the output `columns` have equal keys. Only an aggregate counts as having the empty
+// key, since the other operators are then distributed by window.
+bool DeterminesKeys(const LogicalNode& node, const std::set<int>& columns) {
   const std::vector<int> key_columns = GetKeyColumns(node, 0);
   if (HasOperation<WindowAggregateNode>(node)) {
     return std::distance(columns.begin(), columns.lower_bound(static_cast<int>(key_columns.size()))) ==
@@ -53,6 +54,16 @@ bool DeterminesShard(const LogicalNode& node, const std::set<int>& columns) {
   });
 }
 
+// Whether rows that are equal in the output `columns` come from one shard.
+bool DeterminesShard(const LogicalNode& node, const std::set<int>& columns) {
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  if (aggregate != nullptr && CanDistributeByWindow(*aggregate) &&
+      !columns.contains(static_cast<int>(aggregate->key_columns.size() + aggregate->aggregates.size()))) {
+    return false;
+  }
+  return DeterminesKeys(node, columns);
+}
+
 bool OutputsSessions(const LogicalNode& node) {
   if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation))
     return assign->window.kind == WindowKind::kSession;
@@ -66,7 +77,8 @@ void CollectUnorderedNodes(const LogicalNode& node, const std::set<int>& columns
                            std::map<const LogicalNode*, std::set<int>>& unordered_nodes) {
   if (IsStateful(node)) {
     // Sessions of different partitions are no successive results of one window.
-    if (!OutputsSessions(node) && !DeterminesShard(node, columns)) unordered_nodes[&node] = columns;
+    if (OutputsSessions(node) && !DeterminesKeys(node, columns)) return;
+    if (!DeterminesShard(node, columns)) unordered_nodes[&node] = columns;
     return;
   }
   const auto* calc = std::get_if<CalcNode>(&node.operation);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -12,6 +13,16 @@ namespace lockstep {
 struct OutputKey {
   int64_t rank = 0;
   uint64_t epoch_number = 0;
+
+  // Orders the results of equal fire times by their local `window_end`, and then by epoch. The distance between the two
+  // times takes the upper bits of `epoch_number`.
+  static OutputKey ForLocalWindow(int64_t fire_time, int64_t window_end, uint64_t epoch_number) {
+    constexpr int kEpochBits = 36;
+    constexpr int64_t kMaxDistanceMs = (int64_t{1} << (63 - kEpochBits)) - 1;  // 37 hours exceed any zone's offset.
+    const auto distance = static_cast<int64_t>(static_cast<uint64_t>(window_end) - static_cast<uint64_t>(fire_time));
+    const auto position = static_cast<uint64_t>(std::clamp(distance, -kMaxDistanceMs, kMaxDistanceMs) + kMaxDistanceMs);
+    return {fire_time, (position << kEpochBits) + epoch_number};
+  }
 
   auto operator<=>(const OutputKey& other) const = default;
 };

@@ -95,7 +95,7 @@ class JobCompiler {
                       "parallel job's output has no order");
     }
     LimitSinkCount(queries_);
-    RefuseSharedUpdatingKeys(queries_);
+    RefuseSharedUpdatingKeys(queries_, HaveEqualDestinationOptions);
     return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }
 

@@ -9,8 +9,25 @@
 #include "connectors/sink_committer.h"
 #include "connectors/sink_errors.h"
 #include "job_change/sink_change.h"
+#include "sql/planner/result_key.h"
 
 namespace lockstep {
+namespace {
+
+// The compiler sees only the declarations that spell their destination alike.
+void CheckUpdatedKeys(const PhysicalPlan& plan, const std::map<int, ClaimedDestination>& destinations) {
+  try {
+    RefuseSharedUpdatingKeys(plan.compiled_plan.queries,
+                             [&](const TableDefinition& left, const TableDefinition& right) {
+                               const std::optional<uint64_t> id = destinations.at(left.table_index).id;
+                               return id && id == destinations.at(right.table_index).id;
+                             });
+  } catch (const PlanError& error) {
+    throw JobError("{}", error.what());
+  }
+}
+
+}  // namespace
 
 void SinkClaims::AdoptClaims(const SinkDestinations& destinations) {
   for (const proto::SinkDestination& destination : destinations) AdoptClaim(destination);
@@ -63,6 +80,7 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
       CheckMarkers(*plan, *manifest);
       CheckMergedFormats(*plan);
       CheckNewSinks(*plan, *manifest);
+      CheckUpdatedKeys(*plan, destinations_);
     } catch (const JobError&) {
       return on_failure(DescribeFailure(std::current_exception()));
     }

@@ -101,8 +101,8 @@ class RankListCodec final : public RecordCodec {
 class TopNOperator final : public UpdatingOperator {
  public:
   TopNOperator(const TopNNode& top, const Schema& input, const std::shared_ptr<PageAllocator>& pages,
-               const TimelineView* timeline)
-      : UpdatingOperator(std::make_shared<RankListCodec>(), top, pages, timeline),
+               const TimelineView* timeline, ChangeEmission emission)
+      : UpdatingOperator(std::make_shared<RankListCodec>(), top, pages, timeline, emission),
         top_(top),
         input_types_(GetColumnTypes(input)) {}
 
@@ -205,10 +205,10 @@ class TopNOperator final : public UpdatingOperator {
 }  // namespace
 
 std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages,
-                                             const TimelineView* timeline) {
+                                             const TimelineView* timeline, ChangeEmission emission) {
   const auto& top = std::get<TopNNode>(node.operation);
   LOCKSTEP_CHECK(top.last_rank >= 1, "a Top-N ends at rank {}", top.last_rank);
-  return std::make_unique<TopNOperator>(top, node.inputs.front()->schema, pages, timeline);
+  return std::make_unique<TopNOperator>(top, node.inputs.front()->schema, pages, timeline, emission);
 }
 
 }  // namespace lockstep

@@ -1,5 +1,7 @@
 #include "native/updating/updating_operator.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "native/aggregate/row_chunk.h"
 #include "native/chain/timeline_view.h"
 
@@ -9,6 +11,15 @@ namespace {
 // Takes the place of a table id in the header that has StateExpiry::first_clock.
 constexpr uint32_t kClockId = UINT32_MAX;
 constexpr uint64_t kClockBlockId = uint64_t{1} << 60;
+
+// Returns the length of the longest prefix of `slots` in which none repeats.
+size_t CountDistinctPrefix(std::span<const uint32_t> slots) {
+  absl::flat_hash_set<uint32_t> seen_slots;
+  for (const uint32_t slot : slots) {
+    if (!seen_slots.insert(slot).second) break;
+  }
+  return seen_slots.size();
+}
 
 }  // namespace
 
@@ -65,7 +76,13 @@ void UpdatingOperator::VisitChunks(const Batch& input, OperatorOutput& output, C
   for (size_t begin = 0; begin < input.row_count; begin += kChunkRowCount) {
     const size_t count = std::min(kChunkRowCount, input.row_count - begin);
     table_.LoadRecords(keys, RowList(begin, count), slots.data(), records.data());
-    visit(begin, {slots.data(), count}, {records.data(), count});
+    for (size_t offset = 0; offset < count;) {
+      std::span<uint32_t> part(slots.data() + offset, count - offset);
+      if (emission_ == ChangeEmission::kEachChange) part = part.first(CountDistinctPrefix(part));
+      visit(begin + offset, part, {records.data() + offset, part.size()});
+      if (emission_ == ChangeEmission::kEachChange) Flush(output);
+      offset += part.size();
+    }
     LimitTable(output);
   }
 }

@@ -10,20 +10,26 @@ namespace lockstep {
 
 class TimelineView;
 
+enum class ChangeEmission {
+  kMerged,
+  kEachChange,  // The rows after each input row, for a consumer that can skip a key's last change.
+};
+
 std::unique_ptr<Operator> CreateGroupAggregateOperator(const LogicalNode& node,
                                                        const std::shared_ptr<PageAllocator>& pages,
-                                                       const TimelineView* timeline);
+                                                       const TimelineView* timeline, ChangeEmission emission);
 
 // It needs ordered input.
 std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages,
-                                             const TimelineView* timeline);
+                                             const TimelineView* timeline, ChangeEmission emission);
 
 // Their base: an operator without timers, and with one record for each key.
 class UpdatingOperator : public Operator {
  public:
   UpdatingOperator(std::shared_ptr<const RecordCodec> codec, const auto& operation,
-                   const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline)
+                   const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline, ChangeEmission emission)
       : key_columns_(operation.key_columns),
+        emission_(emission),
         timeline_(timeline),
         expiry_{operation.state_ttl_ms.value_or(0)},
         table_(std::move(codec), key_columns_.size(), key_columns_.size(), /*table_id=*/0, pages, expiry_) {}
@@ -54,6 +60,7 @@ class UpdatingOperator : public Operator {
   void LimitTable(OperatorOutput& output);
 
   const std::vector<int> key_columns_;
+  const ChangeEmission emission_;
   const TimelineView* timeline_;
   StateExpiry expiry_;
   RecordTable table_;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "native/sort_key.h"
 #include "physical/query_nodes.h"
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/input_merger.h"
@@ -28,8 +29,14 @@ Batch CopySlice(const RoutingCursor& cursor, size_t row_count) {
 std::vector<RepeatedOutputKey> ListOutputKeys(const Batch& rows, uint64_t epoch_number) {
   LOCKSTEP_CHECK(rows.order.GetRanks() != nullptr, "{} rows of a partitioned sink have no ranks", rows.row_count);
   std::vector<RepeatedOutputKey> keys;
-  for (const int64_t rank : std::span(rows.order.GetRanks()->data<int64_t>(), rows.row_count)) {
-    if (keys.empty() || keys.back().key.rank != rank) keys.push_back({{rank, epoch_number}});
+  const auto* ranks = rows.order.GetRanks()->data<int64_t>();
+  const auto* window_ends = rows.order.sort_keys ? rows.order.sort_keys->data<StringRef>() : nullptr;
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    const OutputKey key =
+        window_ends == nullptr
+            ? OutputKey{ranks[row], epoch_number}
+            : OutputKey::ForLocalWindow(ranks[row], DecodeSortKeyInteger(window_ends[row].view()), epoch_number);
+    if (keys.empty() || keys.back().key != key) keys.push_back({key});
     ++keys.back().row_count;
   }
   return keys;

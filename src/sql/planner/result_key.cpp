@@ -1,8 +1,10 @@
 #include "sql/planner/result_key.h"
 
+#include <array>
 #include <numeric>
 
 #include "expression/row_evaluator.h"
+#include "plan/connector_traits.h"
 #include "plan/fingerprint.h"
 #include "plan/state_ttl.h"
 #include "plan/updating_results.h"
@@ -125,6 +127,21 @@ std::optional<Value> FindConstantOutput(const Query& query, int column) {
   return CompileRowEvaluator(value)({});
 }
 
+// Whether `query` has a constant in its output `column`, and `other` has another in its sink's column of that name.
+bool HaveDifferentConstants(const Query& query, const Query& other, int column) {
+  const Field& field = query.sink->physical_columns.at(column);
+  const Schema& other_fields = other.sink->physical_columns;
+  const auto other_field = std::ranges::find(other_fields, field.name, &Field::name);
+  if (other_field == other_fields.end() ||
+      (other_field->type != field.type && !(other_field->type.IsInteger() && field.type.IsInteger()))) {
+    return false;
+  }
+  const std::optional<Value> value = FindConstantOutput(query, column);
+  const std::optional<Value> other_value =
+      FindConstantOutput(other, static_cast<int>(other_field - other_fields.begin()));
+  return value && other_value && CompareKeys(*value, *other_value) != 0;
+}
+
 }  // namespace
 
 bool IsInjectiveCast(const DataType& source, const DataType& target) {
@@ -208,25 +225,34 @@ void ValidateUpdatingTtl(const LogicalNode& root) {
   }
 }
 
-void RefuseSharedUpdatingKeys(const std::vector<Query>& queries) {
+void RefuseSharedUpdatingKeys(
+    const std::vector<Query>& queries,
+    const std::function<bool(const TableDefinition&, const TableDefinition&)>& share_destination) {
   for (const Query& query : queries) {
     if (!query.NeedsOrderedPublication() || !HasUpdatingResult(*query.root)) continue;
     for (const Query& other : queries) {
-      const auto has_different_literals = [&](int column) {
-        const std::optional<Value> value = FindConstantOutput(query, column);
-        const std::optional<Value> other_value = FindConstantOutput(other, column);
-        return value && other_value && CompareKeys(*value, *other_value) != 0;
-      };
-      if (&other == &query || other.sink != query.sink ||
-          std::ranges::any_of(query.ordered_key_columns, has_different_literals)) {
+      if (&other == &query || (other.sink != query.sink && !share_destination(*query.sink, *other.sink)) ||
+          std::ranges::any_of(query.ordered_key_columns,
+                              std::bind_front(HaveDifferentConstants, std::cref(query), std::cref(other)))) {
         continue;
       }
-      throw PlanError(other.location,
-                      "this query and the updating query of line {} could replace each other's rows in table '{}'; "
-                      "give each its own table, or its own constant in a column of the PRIMARY KEY",
-                      query.location.line, query.sink->name);
+      throw PlanError(
+          other.location,
+          "this query and the updating query of line {} could replace each other's rows in table '{}'{}; "
+          "give each its own table, or its own constant in a column of the PRIMARY KEY",
+          query.location.line, query.sink->name,
+          other.sink == query.sink ? "" : fmt::format(", which has the destination of '{}'", other.sink->name));
     }
   }
+}
+
+bool HaveEqualDestinationOptions(const TableDefinition& left, const TableDefinition& right) {
+  const auto get_value = [](const TableDefinition& table, const char* key) {
+    return table.options.contains(key) ? table.options.at(key).value : "";
+  };
+  return GetConnectorTraits(left).upserts_rows &&
+         std::ranges::all_of(std::array{"url", "table-name", "properties.bootstrap.servers", "topic"},
+                             [&](const char* key) { return get_value(left, key) == get_value(right, key); });
 }
 
 }  // namespace lockstep

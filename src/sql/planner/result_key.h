@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -25,7 +26,13 @@ void RefuseDeletingFilter(const LogicalNodePtr& root);
 // Throws PlanError if the clock of a state TTL does not determine an updating result.
 void ValidateUpdatingTtl(const LogicalNode& root);
 
-// Throws PlanError if another query can write a key of a query with an updating result.
-void RefuseSharedUpdatingKeys(const std::vector<Query>& queries);
+// Throws PlanError if another query can write a key of a query with an updating result. `share_destination` says that
+// of two sink tables.
+void RefuseSharedUpdatingKeys(
+    const std::vector<Query>& queries,
+    const std::function<bool(const TableDefinition&, const TableDefinition&)>& share_destination);
+
+// Whether the options of two sinks spell one table of one database, or one topic of one cluster, alike.
+bool HaveEqualDestinationOptions(const TableDefinition& left, const TableDefinition& right);
 
 }  // namespace lockstep

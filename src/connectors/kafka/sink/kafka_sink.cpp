@@ -24,7 +24,7 @@ int64_t GetPositiveInteger(OptionReader& options, const std::string& key, int64_
   return value;
 }
 
-KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
+KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context, bool upserts_rows) {
   OptionReader& options = context.options;
   const std::vector<std::string> topics = ReadTopicNames(options);
   if (topics.size() != 1) options.RefuseOption("topic", "a sink requires exactly one topic");
@@ -36,7 +36,7 @@ KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
   sink.transactional_id_prefix = options.FindString("sink.transactional-id-prefix").value_or("lockstep");
   sink.transaction_timeout = GetPositiveInteger(options, "properties.transaction.timeout.ms", 60'000) * 1ms;
   sink.partitioner = std::make_shared<MessagePartitioner>(
-      options.GetChoice("sink.partitioner", {"default", "round-robin", "fixed"}) == "fixed");
+      options.GetChoice("sink.partitioner", {"default", "round-robin", "fixed"}) == "fixed", upserts_rows);
   sink.codec = ReadCompressionOption(options);
   sink.max_batch_size =
       std::min(GetPositiveInteger(options, "properties.max.request.size", kMaxBatchSize), kMaxBatchSize);
@@ -108,7 +108,7 @@ std::string ExtractMessageKey(std::string_view /*value*/, std::string_view attri
 }
 
 std::shared_ptr<const Sink> CreateTopicSink(const ConnectorContext& context, bool upserts_rows) {
-  const auto options = std::make_shared<const KafkaSinkOptions>(ReadSinkOptions(context));
+  const auto options = std::make_shared<const KafkaSinkOptions>(ReadSinkOptions(context, upserts_rows));
   const MessageLayout layout = ReadMessageLayout(context.options, context.working_directory);
   CheckWritableMetadata(*context.table);
   return std::make_shared<Sink>(

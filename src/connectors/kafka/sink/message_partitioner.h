@@ -12,8 +12,9 @@ std::optional<uint32_t> HashMessageKey(const StagedMessage& message);
 
 class MessagePartitioner final : public SinkPartitioner {
  public:
-  // With `is_fixed`, all messages of a node go to one partition.
-  explicit MessagePartitioner(bool is_fixed) : is_fixed_(is_fixed) {}
+  // With `is_fixed`, all messages of a node go to one partition. A key can move to another node, so if the sink
+  // `upserts_rows`, all nodes have the first partition.
+  MessagePartitioner(bool is_fixed, bool upserts_rows) : is_fixed_(is_fixed), upserts_rows_(upserts_rows) {}
 
   bool is_fixed() const { return is_fixed_; }
   void SetPartitionCount(uint32_t partition_count) { partition_count_ = partition_count; }
@@ -24,6 +25,7 @@ class MessagePartitioner final : public SinkPartitioner {
 
  private:
   const bool is_fixed_;
+  const bool upserts_rows_;
   std::atomic<uint32_t> partition_count_ = 0;
 };
 
