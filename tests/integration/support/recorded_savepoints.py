@@ -4,6 +4,7 @@ Before a stored format changes, record them with the last release, and never reg
 
     export LOCKSTEP_BINARY=RELEASE PYTHONPATH=tools/servers:tests/integration/support
     python3 tests/integration/support/recorded_savepoints.py release-X.Y.Z
+    python3 tests/integration/support/recorded_live_jobs.py release-X.Y.Z
 
 The archives `version-1-*` are from release 0.1.0.
 """
@@ -350,12 +351,12 @@ RECORDERS = {
 }
 
 
-def record_archive(kind, archive_path, directory):
+def record_archive(kind, archive_path, directory, recorders=RECORDERS):
     """The archive has job.sql, the store, a savepoint, and the output or the broker's files at that checkpoint."""
-    RECORDERS[kind](directory)
+    recorders[kind](directory)
     run_lockstep(directory, "savepoint", "create", "savepoint")
     with tarfile.open(archive_path, "x:xz") as archive:
-        for pattern in ["job.sql", ".lockstep", "savepoint", "output", "kafka/node-0"]:
+        for pattern in ["job.sql", ".lockstep", "savepoint", "output", "kafka/node-0", "database.sql"]:
             if kind == "submitted" and pattern == ".lockstep":
                 continue  # A cluster's store is tied to its working directory.
             for path in directory.glob(pattern):

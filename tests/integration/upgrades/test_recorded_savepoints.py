@@ -36,7 +36,9 @@ KAFKA_ARCHIVES = list_archives("kafka")
 SUBMITTED_ARCHIVE = "version-1-submitted.tar.xz"
 FILE_ARCHIVES = sorted(
     set(list_archives("*")).difference(
-        *map(list_archives, ["kafka", "bounded-topic", "submitted", "unrolled-avro", "unpublished"])
+        *map(
+            list_archives, ["kafka", "bounded-topic", "submitted", "unrolled-avro", "unpublished", "sinks", "overrides"]
+        )
     )
 )
 RESTORE_OPTIONS = {
