@@ -13,7 +13,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Lockstep project" CACHE STRING "The Maintainer field of the Debian package")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed stream engine for Flink SQL window queries")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
-    "Lockstep runs windowed Flink SQL queries over Kafka topics and files, exactly\nonce, on one machine or on a cluster.")
+    "Lockstep runs windowed Flink SQL queries over Kafka, files and PostgreSQL, exactly\nonce, on one machine or on a cluster.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 # dpkg-shlibdeps adds the libraries. It cannot see the data files that the program reads.

@@ -49,9 +49,21 @@ I ran four larger measurements at once on a machine with 78 GB of free disk, and
 
 A key takes about 75 bytes, so a billion need 75 GB in the store and as much again for spilled and local copies. Give each measurement a machine of its own.
 
+## The kill at a smaller size
+
+Single runs of `run_recovery.py kill` on five nodes of one shared 32-core machine, with unchecked output. **They neither reproduce nor explain the 27 s.**
+
+| Options | Outcome |
+|---|---|
+| `--billing-ttl-seconds 50 --rate 300000 --parallelism 2`, at `042f7911` | A pause of 1.3 s at 42 million keys |
+| `--billing-ttl-seconds 65 --rate 500000` | Stopped at its disk quota after a minute, without a measured pause |
+
+The second run's last 39 checkpoints wrote 0.3 to 1.1 GB each and took 0.5 to 1.9 s, so the store was nearly always busy without any fault. A restore and the replayed input
+compete for that one disk, which is a second possible cause beside its lack of space.
+
 ## Next
 
-1. Repeat the kill alone. Runs are not preloaded, so the 27 s may be real.
+1. Repeat the kill at 153 million keys alone. Runs are not preloaded, so the 27 s may be real.
 2. From reading: each checkpoint writes all rows that wait in the deduplication again, which is 4 s of input.
 3. Both joins rank, sort and store the same bids, and the LEFT join writes each twice, by hash and by time.
 4. The delay that the daily COUNT(DISTINCT) causes is unmeasured.

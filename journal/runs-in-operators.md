@@ -79,6 +79,22 @@ are duplicates of uniform age; 5% of the join's are probes over 10 minutes. Only
 - I assumed that only compute tasks wait for concurrent store reads. A restore of the temporal join does too, and so can the snapshot of a split. In the
   simulator that wait never ended. It now sleeps through `Environment`.
 
+## The temporal join against 0.3.0
+
+One run at 128 MiB had cost three times the CPU of `9865044f`, where a chained temporal join spilled by partition. That commit was not timed again. These are CPU-seconds of the `temporal_join` query of
+`large_state_jobs.py`, with 598,611 events, 600,000 possible keys of 250 bytes and 2 threads. They are single, simultaneous runs on a loaded machine, all with equal rows.
+
+| Memory limit | 0.3.0 | With runs |
+|---|---|---|
+| 4 GiB | 1.75 | 1.79 |
+| 512 MiB | 7.38 | 7.25 |
+| 256 MiB | 8.99 | 9.18 |
+| 128 MiB | 16.7, of which 3.5 in the kernel | **21.3**, of which 7.7 in the kernel |
+
+The regression at 128 MiB is not fixed. With a million events and 300,000 keys of 100 bytes, neither binary finished in 30 s at that limit. That profile is led by reads of single blocks from the spill file: the kernel's copy has 10%,
+the checksum 6% and `Page::PinIfResident` 4%. From reading, a key is loaded when a row arrives, when that row is due and when its timer is due, if a flush lies between them. Not tried: loading a left row's
+key only when it is due, and flushing only the keys without due work.
+
 ## Next
 
 1. The temporal join now uses runs in which a key's last entry wins, and `PagedMap` is deleted. It passed its memory tests and 300 simulated schedules of its cases. At a limit of 16 MiB it once took
