@@ -97,6 +97,24 @@ void ReadTrail(ObjectStore& store, const std::string& job_id, const proto::Manif
   for (const auto& [key, extent] : staged) consume(ReadStagedSegment(store, key, extent));
 }
 
+// These overrides are in the manifest instead of the trail, so that a store which no newer release has written has
+// them.
+void AddLegacyClockEnds(const proto::Manifest& manifest, std::vector<WatermarkOverride>& overrides) {
+  std::vector<PartitionState> states;
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.has_append()) states.push_back(DecodePartitionState(progress));
+  }
+  for (const PartitionState& state : states) {
+    if (!state.append->table) continue;
+    if (const LegacyClock clock = FindLegacyClock(states, state.table_index); clock.end_step != kMinWatermark) {
+      overrides.push_back({.kind = WatermarkOverride::Kind::kEndLegacyClock,
+                           .partition_id = MakePartitionId(state.table_index, 0),
+                           .watermark = clock.max_time_ms,
+                           .step = clock.end_step});
+    }
+  }
+}
+
 }  // namespace
 
 std::string EncodeOverrides(const std::vector<WatermarkOverride>& overrides, uint64_t checkpoint_id) {
@@ -127,13 +145,14 @@ std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::stri
   using Kind = WatermarkOverride::Kind;
   const ScopeHistory history(manifest);
   std::vector<WatermarkOverride> overrides = history.ListScopeMarkers();
+  AddLegacyClockEnds(manifest, overrides);
   ReadTrail(store, job_id, manifest, kOverrideDestination, [&](std::string_view content) {
     proto::OverrideList list;
     if (!list.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
       throw JobError("the overrides of job {} are corrupt", job_id);
     }
     for (const proto::Override& entry : list.overrides()) {
-      if (entry.kind() > static_cast<uint32_t>(Kind::kPropagateIdleness)) {
+      if (entry.kind() > static_cast<uint32_t>(Kind::kResetPasses)) {
         throw JobError("job {} has an override of the unknown kind {}", job_id, entry.kind());
       }
       for (const uint32_t scope : history.FindCurrentScopes(entry)) {

@@ -24,6 +24,9 @@ AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
                     table.recorded_delayed_step(),
                     table.next_step_number()};
   progress.table->propagates_idleness = table.propagates_idleness();
+  progress.table->legacy_clock = LegacyClock{table.legacy_clock().end_step(), table.legacy_clock().max_time_ms()};
+  if (!table.has_legacy_clock()) progress.table->legacy_clock.reset();
+  progress.table->has_legacy_passes = table.has_legacy_passes() || !table.has_legacy_clock();
   for (const auto& followed : table.followed_watermarks()) {
     if (followed.operator_hash() != 0) {
       progress.table->operator_floors.emplace(followed.operator_hash(), followed.watermark());
@@ -56,6 +59,11 @@ void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress&
     followed.set_watermark(watermark);
   }
   table.set_propagates_idleness(progress.table->propagates_idleness);
+  if (const std::optional<LegacyClock>& clock = progress.table->legacy_clock) {
+    table.mutable_legacy_clock()->set_end_step(clock->end_step);
+    table.mutable_legacy_clock()->set_max_time_ms(clock->max_time_ms);
+  }
+  table.set_has_legacy_passes(progress.table->has_legacy_passes);
   for (const auto& [operator_hash, watermark] : progress.table->operator_floors) {
     auto& followed = *table.add_followed_watermarks();
     followed.set_operator_hash(operator_hash);

@@ -132,8 +132,8 @@ class ChunkDecoder {
 enum class ScanOrder {
   kWatermark,
   kAppend,
-  // Files without append timestamps: append order in a query that also reads a table with kAppend, where a partition's
-  // clock is its watermark before the record, and otherwise watermark order.
+  // Files without append timestamps: append order in a query that also reads a table with kAppend, where their clocks
+  // stay at kMinClock, and otherwise watermark order.
   kInherited,
 };
 

@@ -263,8 +263,8 @@ class SerialOperator final : public Operator {
     const auto get_field = [&](size_t column) { return columns[column]->data<int64_t>()[changes.row()]; };
     const bool is_append_order = columns.size() > 2;
     Table& table = FindTable(get_field(0));
-    if (is_append_order && get_field(2) == kTickIndex) {
-      computation_->ProcessTick(table.table_index, get_field(3), output);
+    if (is_append_order && get_field(2) <= kMaxTickIndex) {
+      computation_->ProcessTick(table.table_index, DecodeTick(get_field(2), get_field(3)), output);
       return 0;
     }
     if (is_append_order && table.partitions.partition_count() != 1) {  // The snapshot was taken in watermark order.

@@ -8,6 +8,7 @@
 #include "common/bytes.h"
 #include "native/operator.h"
 #include "native/row_store.h"
+#include "types/ttl_clock.h"
 
 namespace lockstep {
 
@@ -29,7 +30,7 @@ class SerialComputation {
                                       OperatorOutput& output) {
     return ProcessWatermark(/*table_index=*/-1, watermark, min_watermark, output);
   }
-  virtual void ProcessTick(int /*table_index*/, int64_t /*time_ms*/, OperatorOutput& /*output*/) {}
+  virtual void ProcessTick(int /*table_index*/, const ClockTick& /*tick*/, OperatorOutput& /*output*/) {}
   virtual void FinishSteps(OperatorOutput& output) = 0;
 
   virtual int64_t GetOutputWatermark() const = 0;

@@ -6,11 +6,16 @@
 
 #include "common/bytes.h"
 #include "types/batch.h"
+#include "types/ttl_clock.h"
 
 namespace lockstep {
 
-// Replaces the node index in a row of SourceStep::kWatermarkOutput that reports a tick.
-inline constexpr int64_t kTickIndex = -2;
+// In a row of SourceStep::kWatermarkOutput that reports a ClockTick, a value up to this one replaces the node index.
+inline constexpr int64_t kMaxTickIndex = -2;
+constexpr int64_t EncodeTickIndex(ClockTick::Kind kind) { return kMaxTickIndex - static_cast<int64_t>(kind); }
+constexpr ClockTick DecodeTick(int64_t tick_index, int64_t time_ms) {
+  return {static_cast<ClockTick::Kind>(kMaxTickIndex - tick_index), time_ms};
+}
 
 // A scan, or a stateful operator whose inputs are the scans and stateful operators next below it.
 struct WatermarkNode {

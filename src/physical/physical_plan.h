@@ -47,7 +47,7 @@ struct SourceStep {
   // In append order: one row for each change of a scan's watermark, with the columns (id of its table's partition 0,
   // least watermark of that table's scans, index in `scans` or -1 for all scans of the table, the scan's watermark).
   // A change of an operator's floor has its index in `watermark_nodes`, and the table of the first scan.
-  // With `reports_ticks`, a row with kTickIndex and the start of a tick precedes the table's records of that tick.
+  // With `reports_ticks`, each ClockTick is a row with EncodeTickIndex and its time in the last two columns.
   static constexpr int kWatermarkOutput = 1;
 
   TablePtr table;

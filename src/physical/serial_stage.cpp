@@ -205,7 +205,7 @@ class ReferenceStage final : public SerialStage, private RowCollector {
     return output;
   }
 
-  void ProcessTick(int64_t time_ms) override { row_operator_->ProcessTick(time_ms); }
+  void ProcessTick(const ClockTick& tick) override { row_operator_->ProcessTick(tick); }
 
   int64_t GetOutputWatermark(int64_t /*input_watermark*/) const override { return tree_.GetOutputWatermark(); }
 

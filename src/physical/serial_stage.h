@@ -8,6 +8,7 @@
 #include "common/buffer_manager.h"
 #include "native/serial_operator.h"
 #include "plan/logical_plan.h"
+#include "types/ttl_clock.h"
 
 // A serial subtree takes a few thousand steps, each one row or one watermark at one scan, and then runs them through
 // one node at a time. Everything that a node emits is labelled with the step that caused it, which restores the order.
@@ -46,7 +47,7 @@ class SerialStage {
 
   virtual StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& report_late_row) = 0;
 
-  virtual void ProcessTick(int64_t /*time_ms*/) {}  // As in RowOperator.
+  virtual void ProcessTick(const ClockTick& /*tick*/) {}  // As in RowOperator.
 
   // `input_watermark` is the minimum over the inputs.
   virtual int64_t GetOutputWatermark(int64_t input_watermark) const { return input_watermark; }

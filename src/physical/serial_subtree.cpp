@@ -55,11 +55,11 @@ class SerialSubtree final : public SerialComputation {
     return FinishStep(output);
   }
 
-  void ProcessTick(int table_index, int64_t time_ms, OperatorOutput& output) override {
+  void ProcessTick(int table_index, const ClockTick& tick, OperatorOutput& output) override {
     RunSteps(output);
     for (const Node& node : nodes_) {
       if (GetStateTtl(*node.logical) != 0 && ListScannedTables(*node.logical).contains(table_index))
-        node.stage->ProcessTick(time_ms);
+        node.stage->ProcessTick(tick);
     }
   }
 

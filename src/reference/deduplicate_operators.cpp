@@ -8,6 +8,7 @@
 #include "plan/state_ttl.h"
 #include "reference/operator_factories.h"
 #include "reference/per_window_operator.h"
+#include "reference/stored_clock.h"
 
 namespace lockstep {
 namespace {
@@ -46,8 +47,8 @@ class KeepFirstDeduplicate final : public StatefulOperator {
   explicit KeepFirstDeduplicate(const LogicalNodePtr& node)
       : StatefulOperator(node), deduplicate_(std::get<DeduplicateNode>(node->operation)), ttl_ms_(GetStateTtl(*node)) {}
 
-  void ProcessTick(int64_t time_ms) override {
-    tick_clock_ = std::max(GetClock(), time_ms);
+  void ProcessTick(const ClockTick& tick) override {
+    ttl_clock_.ApplyTick(tick, watermark());
     RemoveExpiredKeys();
   }
 
@@ -56,7 +57,7 @@ class KeepFirstDeduplicate final : public StatefulOperator {
   }
 
   // The value is the candidate row, or NULL once the key has emitted. With a TTL, the latter is the clock of its
-  // emission. The clock of append order is the only element of a key with the value TRUE.
+  // emission. The clock is a key with the value TRUE.
   void ExportState(const StateConsumer& consume) const override {
     for (const auto& [key, candidate] : candidates_) consume(key, {candidate});
     if (ttl_ms_ == 0) {
@@ -64,7 +65,7 @@ class KeepFirstDeduplicate final : public StatefulOperator {
       return;
     }
     for (const auto& [clock, key] : keys_by_emission_clock_) consume(key, {clock});
-    if (tick_clock_) consume(Row{Value{*tick_clock_}}, {true});
+    consume(AppendClockState(Row{Value{GetClock()}}, ttl_clock_), {true});
   }
 
   void ImportState(const Row& key, const Value& value) override {
@@ -73,7 +74,7 @@ class KeepFirstDeduplicate final : public StatefulOperator {
     } else if (const auto* clock = std::get_if<int64_t>(&value.data)) {
       AddEmittedKey(key, *clock);
     } else if (std::holds_alternative<bool>(value.data)) {
-      tick_clock_ = key.at(0).Get<int64_t>();
+      ttl_clock_ = ReadClockState(key, 1, /*has_legacy_ticks=*/true);
     } else {
       SetCandidate(key, value.Get<Row>());
     }
@@ -82,7 +83,7 @@ class KeepFirstDeduplicate final : public StatefulOperator {
  private:
   int64_t GetTime(const Row& row) const { return GetMillisOrZero(row[deduplicate_.time_column]); }
 
-  int64_t GetClock() const { return tick_clock_.value_or(watermark()); }
+  int64_t GetClock() const { return ttl_clock_.GetTime(watermark()); }
 
   void AddEmittedKey(const Row& key, int64_t clock) {
     emitted_keys_.insert(key);
@@ -141,7 +142,7 @@ class KeepFirstDeduplicate final : public StatefulOperator {
 
   const DeduplicateNode& deduplicate_;
   int64_t ttl_ms_;
-  std::optional<int64_t> tick_clock_;
+  TtlClock ttl_clock_;
   std::multimap<int64_t, Row> keys_by_emission_clock_;
   std::map<Row, Row, KeyLess> candidates_;
   std::set<Row, KeyLess> emitted_keys_;

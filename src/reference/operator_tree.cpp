@@ -108,8 +108,8 @@ void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {
   EmitRow(leaf_node_indexes_[leaf_index], std::move(row), nullptr, /*is_result=*/false, output);
 }
 
-void OperatorTree::ProcessTick(int leaf_index, int64_t time_ms) {
-  for (const int index : ListStatefulAncestors(leaf_index)) nodes_[index].row_operator->ProcessTick(time_ms);
+void OperatorTree::ProcessTick(int leaf_index, const ClockTick& tick) {
+  for (const int index : ListStatefulAncestors(leaf_index)) nodes_[index].row_operator->ProcessTick(tick);
 }
 
 void OperatorTree::ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output) {

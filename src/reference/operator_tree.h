@@ -32,8 +32,8 @@ class OperatorTree {
   // `output` receives the root's rows and the late rows of every operator.
   void ProcessRow(int leaf_index, Row row, RowCollector& output);
 
+  void ProcessTick(int leaf_index, const ClockTick& tick);
   // Does nothing unless `watermark` exceeds the leaf's previous one.
-  void ProcessTick(int leaf_index, int64_t time_ms);
   void ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output);
 
   // Whether the nearest stateful operator above the leaf skips idle inputs.

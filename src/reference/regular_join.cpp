@@ -4,6 +4,7 @@
 #include "reference/join_matcher.h"
 #include "reference/operator_factories.h"
 #include "reference/stateful_operator.h"
+#include "reference/stored_clock.h"
 
 namespace lockstep {
 namespace {
@@ -13,17 +14,16 @@ class RegularJoin final : public StatefulOperator {
   explicit RegularJoin(const LogicalNodePtr& node)
       : StatefulOperator(node), join_(std::get<RegularJoinNode>(node->operation)), matcher_(*node, join_.condition) {}
 
-  void ProcessTick(int64_t time_ms) override {
-    has_ticks_ = true;
-    RaiseClock(time_ms);
+  void ProcessTick(const ClockTick& tick) override {
+    ttl_clock_.ApplyTick(tick, watermark());
+    RaiseClock(ttl_clock_.GetTime(watermark()));
   }
 
   int64_t GetNextFireTime() const override { return kMaxWatermark; }
 
-  // A row's value is (side, row, count, stamp). With a TTL, the clock comes first, as the only element of a key whose
-  // value is `has_ticks_`.
+  // A row's value is (side, row, count, stamp). With a TTL, the clock comes first, as a key with a BOOLEAN value.
   void ExportState(const StateConsumer& consume) const override {
-    if (HasTtl()) consume(Row{Value{clock_}}, {has_ticks_});
+    if (HasTtl()) consume(AppendClockState(Row{Value{clock_}}, ttl_clock_), {true});
     for (const int side : {JoinMatcher::kLeft, JoinMatcher::kRight}) {
       for (const auto& [key, rows] : sides_[side].rows_by_key) {
         for (const auto& [row, entry] : rows) consume(key, {Row{{int64_t{side}}, {row}, {entry.count}, {entry.stamp}}});
@@ -33,7 +33,7 @@ class RegularJoin final : public StatefulOperator {
 
   void ImportState(const Row& key, const Value& value) override {
     if (const auto* has_ticks = std::get_if<bool>(&value.data)) {
-      has_ticks_ = *has_ticks;
+      ttl_clock_ = ReadClockState(key, 1, *has_ticks);
       clock_ = key.at(0).Get<int64_t>();
       return;
     }
@@ -66,9 +66,7 @@ class RegularJoin final : public StatefulOperator {
     }
   }
 
-  void FireTimers(RowCollector& /*collector*/) override {
-    if (!has_ticks_) RaiseClock(watermark());
-  }
+  void FireTimers(RowCollector& /*collector*/) override { RaiseClock(ttl_clock_.GetTime(watermark())); }
 
   void StoreRow(int side, const Row& row, int64_t count, int64_t stamp) {
     Entry& entry = sides_[side].rows_by_key[matcher_.GetKey(side, row)][row];
@@ -103,7 +101,7 @@ class RegularJoin final : public StatefulOperator {
   JoinMatcher matcher_;
   std::array<Side, 2> sides_;
   int64_t clock_ = kMinWatermark;
-  bool has_ticks_ = false;
+  TtlClock ttl_clock_;
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "plan/logical_plan.h"
 #include "types/lateness.h"
+#include "types/ttl_clock.h"
 
 namespace lockstep {
 
@@ -45,8 +46,8 @@ class RowOperator {
   // `watermark` is the minimum over the inputs, and exceeds the previous one. Emits everything that it makes due.
   virtual void ProcessWatermark(int64_t watermark, RowCollector& collector) = 0;
 
-  // In append order, precedes each record of a table below the operator with the start of that record's tick.
-  virtual void ProcessTick(int64_t /*time_ms*/) {}
+  // In append order, takes the ticks of each table below the operator.
+  virtual void ProcessTick(const ClockTick& /*tick*/) {}
 
   // The least watermark at which ProcessWatermark may emit a row or change state; kMaxWatermark also if there is none.
   virtual int64_t GetNextFireTime() const = 0;

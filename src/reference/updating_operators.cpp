@@ -5,6 +5,7 @@
 #include "reference/operator_factories.h"
 #include "reference/per_window_operator.h"
 #include "reference/sorted_rows.h"
+#include "reference/stored_clock.h"
 
 namespace lockstep {
 namespace {
@@ -16,23 +17,23 @@ class PerKeyOperator : public StatefulOperator {
  public:
   explicit PerKeyOperator(const LogicalNodePtr& node) : StatefulOperator(node), ttl_ms_(GetStateTtl(*node)) {}
 
-  void ProcessTick(int64_t time_ms) final {
-    has_ticks_ = true;
-    RaiseClock(time_ms);
+  void ProcessTick(const ClockTick& tick) final {
+    ttl_clock_.ApplyTick(tick, watermark());
+    RaiseClock(ttl_clock_.GetTime(watermark()));
   }
 
   int64_t GetNextFireTime() const final { return kMaxWatermark; }
 
-  // A stamp is the value of its part's id. The two clocks are a key whose value is `has_ticks_`.
+  // A stamp is the value of its part's id. The clocks are a key with a BOOLEAN value.
   void ExportState(const StateConsumer& consume) const final {
-    if (HasTtl()) consume(Row{{first_clock_}, {clock_}}, {has_ticks_});
+    if (HasTtl()) consume(AppendClockState(Row{{first_clock_}, {clock_}}, ttl_clock_), {true});
     for (const auto& [part_id, stamp] : stamps_) consume(part_id, {stamp});
     for (const auto& [key, state] : states_) consume(key, kEncode(state));
   }
 
   void ImportState(const Row& key, const Value& value) final {
     if (const auto* has_ticks = std::get_if<bool>(&value.data)) {
-      has_ticks_ = *has_ticks;
+      ttl_clock_ = ReadClockState(key, 2, *has_ticks);
       first_clock_ = key.at(0).Get<int64_t>();
       clock_ = key.at(1).Get<int64_t>();
     } else if (const auto* stamp = std::get_if<int64_t>(&value.data)) {
@@ -62,9 +63,7 @@ class PerKeyOperator : public StatefulOperator {
   }
 
  private:
-  void FireTimers(RowCollector& /*collector*/) final {
-    if (!has_ticks_) RaiseClock(watermark());
-  }
+  void FireTimers(RowCollector& /*collector*/) final { RaiseClock(ttl_clock_.GetTime(watermark())); }
 
   void RaiseClock(int64_t clock) {
     if (first_clock_ == kMinWatermark) first_clock_ = clock;
@@ -76,7 +75,7 @@ class PerKeyOperator : public StatefulOperator {
   std::map<Row, int64_t, KeyLess> stamps_;
   int64_t first_clock_ = kMinWatermark;
   int64_t clock_ = kMinWatermark;
-  bool has_ticks_ = false;
+  TtlClock ttl_clock_;
 };
 
 class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulators, DecodeAccumulators> {

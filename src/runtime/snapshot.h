@@ -15,6 +15,7 @@
 #include "state/state_block.h"
 #include "types/marker_bound.h"
 #include "types/order_key.h"
+#include "types/ttl_clock.h"
 
 namespace lockstep {
 
@@ -37,6 +38,8 @@ struct TableProgress {
   bool propagates_idleness = false;  // See WatermarkOverride::Kind::kPropagateIdleness.
   // By WatermarkTree::ComputeHash: the watermark that an operator has reached while it skipped this table.
   std::map<uint64_t, int64_t> operator_floors;
+  std::optional<LegacyClock> legacy_clock = LegacyClock{};  // Empty up to release 0.4.0; see FindLegacyClock.
+  bool has_legacy_passes = false;                           // `delayed_step` is that of such a release.
 };
 
 struct AppendProgress {
@@ -107,6 +110,19 @@ inline const TableProgress* FindTableProgress(const std::vector<PartitionState>&
       return &*state.append->table;
   }
   return nullptr;
+}
+
+// Converts the progress of a release up to 0.4.0, whose clocks end with the tick of its cut.
+inline LegacyClock FindLegacyClock(const std::vector<PartitionState>& partitions, int table_index) {
+  const TableProgress* progress = FindTableProgress(partitions, table_index);
+  if (progress != nullptr && progress->legacy_clock) return *progress->legacy_clock;
+  if (progress == nullptr || progress->cut.rank == kMinWatermark) return {};
+  LegacyClock clock{MakeStep(std::min(GetTick(progress->cut.rank) + 1, GetTick(kMaxWatermark)))};
+  for (const PartitionState& state : partitions) {
+    if (state.table_index == table_index && state.is_ordered && state.append)
+      clock.max_time_ms = std::max(clock.max_time_ms, state.append->clock.time);
+  }
+  return clock;
 }
 
 struct SnapshotBlock {

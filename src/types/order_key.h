@@ -99,6 +99,14 @@ struct WatermarkOverride {
     // operators
     // (plan/idle_inputs.h). It belongs to partition 0.
     kPropagateIdleness,
+    // The table's ticks before that of `step` have the clocks of release 0.4.0: a table without append timestamps has
+    // its watermark as its clock, and every tick moves the TTL clock. `watermark` is LegacyClock::max_time_ms. It
+    // belongs to partition 0.
+    kEndLegacyClock,
+    // The table's kPassTable overrides below the key (step, partition_id, position) end there. Everything below that
+    // key
+    // takes effect before anything at or above it, in all tables.
+    kResetPasses,
   };
 
   Kind kind = Kind::kAdvance;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "types/order_key.h"
+#include "types/ttl_clock.h"
 
 namespace lockstep {
 
@@ -19,6 +20,14 @@ inline OverridesByPartition GroupOverrides(std::vector<WatermarkOverride> overri
   OverridesByPartition groups;
   for (const WatermarkOverride& entry : overrides) groups[entry.partition_id].push_back(entry);
   return groups;
+}
+
+inline LegacyClock FindLegacyClock(const OverridesByPartition& overrides, int table_index) {
+  const auto entries = overrides.find(MakePartitionId(table_index, 0));
+  if (entries == overrides.end()) return {};
+  const auto entry =
+      std::ranges::find(entries->second, WatermarkOverride::Kind::kEndLegacyClock, &WatermarkOverride::kind);
+  return entry == entries->second.end() ? LegacyClock{} : LegacyClock{entry->step, entry->watermark};
 }
 
 }  // namespace lockstep

@@ -29,6 +29,8 @@ OVERRIDE_KINDS = [
     "end_partition",
     "accept_watermark",
     "propagate_idleness",
+    "end_legacy_clock",
+    "reset_passes",
 ]
 STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.

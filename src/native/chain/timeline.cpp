@@ -33,7 +33,7 @@ class TimelineOperator final : public Operator {
  public:
   TimelineOperator(std::vector<WatermarkNode> nodes, const std::map<int, int>& partition_counts)
       : tree_(std::move(nodes)),
-        tick_clocks_(tree_.nodes().size(), kMinWatermark),
+        clocks_(tree_.nodes().size()),
         entry_columns_(kFirstWatermarkColumn + 2 * tree_.nodes().size()) {
     for (const auto& [table_index, count] : partition_counts) tables_.try_emplace(table_index, count);
   }
@@ -57,9 +57,9 @@ class TimelineOperator final : public Operator {
   void Snapshot(StateWriter& writer) override {
     std::string header;
     ByteWriter bytes(header);
-    bytes.Write(has_started_);
+    bytes.Write<uint8_t>(kHasClockStatesFlag | (has_started_ ? kHasStartedFlag : 0));
     bytes.Write(next_entry_number_);
-    for (const int64_t clock : tick_clocks_) bytes.Write(clock);
+    for (const TtlClock& clock : clocks_) bytes.Write(clock.GetState());
     bytes.Write(cause_.kind);
     bytes.Write(cause_.order_key);
     for (const auto& [table_index, partitions] : tables_) {
@@ -73,9 +73,16 @@ class TimelineOperator final : public Operator {
 
   void Restore(const StateBlock& block) override {
     ByteReader reader(block.header);
-    has_started_ = reader.Read<uint8_t>() != 0;
+    const auto flags = reader.Read<uint8_t>();
+    has_started_ = (flags & kHasStartedFlag) != 0;
     next_entry_number_ = reader.Read<int64_t>();
-    for (int64_t& clock : tick_clocks_) clock = reader.Read<int64_t>();
+    for (TtlClock& clock : clocks_) {
+      if ((flags & kHasClockStatesFlag) != 0) {
+        clock = TtlClock(reader.Read<TtlClock::State>());
+      } else if (const auto tick_ms = reader.Read<int64_t>(); tick_ms != kMinWatermark) {
+        clock = TtlClock::CreateFromLegacyTick(tick_ms);
+      }
+    }
     cause_ = {reader.Read<Cause::Kind>(), reader.Read<OrderKey>()};
     for (auto& [table_index, partitions] : tables_) {
       for (size_t index = 0, count = reader.ReadVarint(); index < count; ++index)
@@ -87,6 +94,9 @@ class TimelineOperator final : public Operator {
   OperatorMetrics GetMetrics() const override { return {}; }
 
  private:
+  static constexpr uint8_t kHasStartedFlag = 1;
+  static constexpr uint8_t kHasClockStatesFlag = 2;  // Clear up to release 0.4.0.
+
   // A table without partitions has ended although no change says so.
   void EndEmptyTables() {
     if (std::exchange(has_started_, true)) return;
@@ -104,8 +114,8 @@ class TimelineOperator final : public Operator {
       TableWatermark& partitions = tables_.at(table_index);
       partitions.SetWatermark(GetPartitionIndex(get_field(0)), get_field(1));
       RaiseScans(table_index, partitions.GetMinimum());
-    } else if (get_field(2) == kTickIndex) {
-      RaiseClocks(table_index, get_field(3));
+    } else if (get_field(2) <= kMaxTickIndex) {
+      ApplyTick(table_index, DecodeTick(get_field(2), get_field(3)));
     } else if (get_field(2) < 0) {
       RaiseScans(table_index, get_field(1));
     } else if (tree_.RaiseFloor(get_field(2), get_field(3))) {
@@ -119,19 +129,18 @@ class TimelineOperator final : public Operator {
     }
   }
 
-  void RaiseClocks(int table_index, int64_t tick_time) {
+  void ApplyTick(int table_index, const ClockTick& tick) {
     bool has_changed = false;
-    for (size_t index = 0; index < tick_clocks_.size(); ++index) {
+    for (size_t index = 0; index < clocks_.size(); ++index) {
       if (!std::ranges::binary_search(tree_.nodes()[index].table_indexes, table_index)) continue;
-      const int64_t clock = std::max(GetClock(index), tick_time);
-      has_changed |= std::exchange(tick_clocks_[index], clock) != clock;
+      const int64_t old_clock = GetClock(index);
+      clocks_[index].ApplyTick(tick, tree_.GetWatermark(index));
+      has_changed |= GetClock(index) != old_clock;
     }
     if (has_changed) AddEntry();
   }
 
-  int64_t GetClock(size_t node_index) const {
-    return tick_clocks_[node_index] != kMinWatermark ? tick_clocks_[node_index] : tree_.GetWatermark(node_index);
-  }
+  int64_t GetClock(size_t node_index) const { return clocks_[node_index].GetTime(tree_.GetWatermark(node_index)); }
 
   void AddEntry() {
     const auto& [rank, partition_id, position] = cause_.order_key;
@@ -156,8 +165,8 @@ class TimelineOperator final : public Operator {
   std::map<int, TableWatermark> tables_;  // By table index. Only for watermark order.
   bool has_started_ = false;
   int64_t next_entry_number_ = 0;
-  std::vector<int64_t> tick_clocks_;  // By node index; kMinWatermark until its first tick.
-  Cause cause_;                       // The greatest so far.
+  std::vector<TtlClock> clocks_;  // By node index.
+  Cause cause_;                   // The greatest so far.
   std::vector<std::vector<int64_t>> entry_columns_;
 };
 

@@ -16,7 +16,8 @@ using Kind = WatermarkOverride::Kind;
 
 // The rank of a row, or of the end of a step, among those of all tables.
 struct EventKey {
-  int64_t delayed_step = 0;  // Equals `step` unless the table has been passed.
+  bool follows_reset = true;  // False before the table's kResetPasses.
+  int64_t delayed_step = 0;   // Equals `step` unless the table has been passed.
   int64_t step = 0;
   bool is_step_end = false;
   int64_t partition_id = 0;  // 0 for the end of a step, whose ties the table index breaks.
@@ -31,7 +32,12 @@ class TableSequence {
   explicit TableSequence(TableScan& table) : table_(table) {
     step_ends_.try_emplace(kMinWatermark);
     for (const WatermarkOverride& pass : table.passes()) {
-      passes_.emplace(std::tuple(pass.step, pass.partition_id, pass.position), pass.delayed_step);
+      const std::tuple key(pass.step, pass.partition_id, pass.position);
+      if (pass.kind == Kind::kResetPasses) {
+        reset_key_ = key;
+      } else {
+        passes_.emplace(key, pass.delayed_step);
+      }
     }
     for (TableScan::Partition& scan : table.partitions()) {
       for (const WatermarkOverride& entry : scan.overrides) {
@@ -63,6 +69,12 @@ class TableSequence {
       return std::nullopt;
     }
     const std::tuple own_key(key.step, key.is_step_end ? INT64_MAX : key.partition_id, key.position);
+    if (reset_key_ && *reset_key_ <= own_key) {
+      passes_.erase(passes_.begin(), passes_.lower_bound(*reset_key_));
+      delayed_step_ = kMinWatermark;
+      reset_key_.reset();
+    }
+    key.follows_reset = !reset_key_;
     for (; !passes_.empty() && passes_.begin()->first <= own_key; passes_.erase(passes_.begin())) {
       delayed_step_ = std::max(delayed_step_, passes_.begin()->second);
     }
@@ -95,7 +107,8 @@ class TableSequence {
   bool ScheduleNextRecord(Partition& partition, std::optional<int64_t> current_step = std::nullopt) {
     PartitionCursor& cursor = *partition.scan.cursor;
     for (; std::optional<AppendedRecord> record = cursor.PeekRecord(); cursor.FinishRecord()) {
-      if (table_.options().order == ScanOrder::kInherited) record->timestamp = partition.scan.watermark;
+      if (table_.options().order == ScanOrder::kInherited)
+        record->timestamp = table_.clock_rule().GetPlainTimestamp(partition.scan.watermark);
       const int64_t step = partition.clock.AssignStep(*record);
       while (step == current_step && cursor.RecordHasRow() && cursor.IsRowExcluded()) EmitRow(partition);
       if (!cursor.RecordHasRow()) continue;
@@ -169,7 +182,8 @@ class TableSequence {
   std::map<std::pair<int64_t, int64_t>, Partition*> queue_;      // By the (step, partition id) of their next rows.
   std::map<int64_t, std::vector<WatermarkOverride>> step_ends_;  // Steps that have yet to end, with idleness changes.
   std::multimap<std::tuple<int64_t, int64_t, int64_t>, int64_t>
-      passes_;  // Delayed steps, by where they start to apply.
+      passes_;                                                      // Delayed steps, by where they start to apply.
+  std::optional<std::tuple<int64_t, int64_t, int64_t>> reset_key_;  // Of a kResetPasses that is still ahead.
   int64_t delayed_step_ = kMinWatermark;
   int64_t propagation_step_ = kMaxWatermark;  // Of the first kPropagateIdleness.
   bool is_idle_ = false;
@@ -209,6 +223,7 @@ void ReplayWatermarkOrderPrefix(std::vector<TableScan*> tables, const std::stop_
 
 void MergeInAppendOrder(const std::vector<TableScan*>& tables, const std::stop_token& stop_token) {
   ReplayWatermarkOrderPrefix(tables, stop_token);
+  for (TableScan* table : tables) table->EmitStartTick();
   std::deque<TableSequence> sequences;
   for (TableScan* table : tables) sequences.emplace_back(*table);
   while (!stop_token.stop_requested()) {

@@ -15,18 +15,20 @@ namespace {
 using Kind = WatermarkOverride::Kind;
 
 // By Kind.
-constexpr std::array<std::string_view, 12> kKindNames = {
-    "advance", "outlier",    "start_append_order", "raise_clock",   "ignore_timestamps", "idle",
-    "active",  "pass_table", "shift_timestamps",   "end_partition", "accept_watermark",  "propagate_idleness"};
+constexpr std::array<std::string_view, 14> kKindNames = {
+    "advance",          "outlier",     "start_append_order", "raise_clock",   "ignore_timestamps", "idle",
+    "active",           "pass_table",  "shift_timestamps",   "end_partition", "accept_watermark",  "propagate_idleness",
+    "end_legacy_clock", "reset_passes"};
 
 constexpr const char* kNameKind = "name_partition";
 constexpr const char* kTablesKind = "name_tables";
 
 bool HasWatermark(Kind kind) {
   return kind == Kind::kAdvance || kind == Kind::kOutlier || kind == Kind::kStartAppendOrder ||
-         kind == Kind::kAcceptWatermark;
+         kind == Kind::kAcceptWatermark || kind == Kind::kEndLegacyClock;
 }
 bool HasStep(Kind kind) {
+  if (kind == Kind::kEndLegacyClock) return true;
   return !HasWatermark(kind) && kind != Kind::kIgnoreTimestamps && kind != Kind::kShiftTimestamps;
 }
 

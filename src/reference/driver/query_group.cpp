@@ -59,6 +59,9 @@ class QueryRunner final : public RowCollector {
     if (options_.saved_watermarks.contains(query_index))
       saved_rows_ = DueRows(options_.saved_watermarks.at(query_index));
     if (options_.start_positions.contains(query_index)) start_positions_ = options_.start_positions.at(query_index);
+    if (StartsAfterOrderChange()) {
+      for (int index = 0; index < std::ssize(leaves_); ++index) tree_.ProcessTick(index, {ClockTick::Kind::kStart});
+    }
   }
 
   void Emit(Row row, const Firing* /*firing*/) override {
@@ -144,6 +147,20 @@ class QueryRunner final : public RowCollector {
     bool propagates_idleness = false;
     int64_t watermark = kMinWatermark;  // The last one that the operators have received.
   };
+
+  // Such a query has never had the watermark as its TTL clock.
+  bool StartsAfterOrderChange() const {
+    bool has_order_change = false;
+    for (const WatermarkOverride& entry : options_.overrides) {
+      if (entry.kind != WatermarkOverride::Kind::kStartAppendOrder ||
+          std::ranges::count(leaves_, GetTableIndex(entry.partition_id), &Leaf::table_index) == 0)
+        continue;
+      const auto start = start_positions_.find(entry.partition_id);
+      if (start == start_positions_.end() || start->second < entry.position) return false;
+      has_order_change = true;
+    }
+    return has_order_change;
+  }
 
   void CountLateRow(Lateness lateness) {
     ++(lateness == Lateness::kDropped ? result_.late_row_count : result_.partly_late_row_count);
@@ -240,8 +257,8 @@ class TableFeed final : public TableScan::Consumer {
     }
   }
 
-  void ConsumeTick(int64_t time_ms) override {
-    for (const Scan& scan : scans_) scan.query->tree().ProcessTick(scan.leaf_index, time_ms);
+  void ConsumeTick(const ClockTick& tick) override {
+    for (const Scan& scan : scans_) scan.query->tree().ProcessTick(scan.leaf_index, tick);
   }
 
   void ConsumeWatermark(int64_t watermark, TableActivity activity) override {

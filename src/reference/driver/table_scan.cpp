@@ -7,13 +7,16 @@ TableScan::TableScan(const TableDefinition& table, const Source& source, const T
                      bool ends_at_stop, Consumer& consumer)
     : reader_(table, source, std::move(fields), sample),
       options_(source.GetWatermarkOptions()),
+      clock_rule_(options_.order != ScanOrder::kInherited, options_.tick_interval_ms,
+                  FindLegacyClock(overrides, table.table_index)),
       is_bounded_(source.IsBounded()),
       ends_at_stop_(ends_at_stop),
       consumer_(consumer) {
   for (const auto& [partition_id, entries] : overrides) {
     if (GetTableIndex(partition_id) != table.table_index) continue;
     for (const WatermarkOverride& entry : entries) {
-      if (entry.kind == WatermarkOverride::Kind::kPassTable) passes_.push_back(entry);
+      if (entry.kind == WatermarkOverride::Kind::kPassTable || entry.kind == WatermarkOverride::Kind::kResetPasses)
+        passes_.push_back(entry);
     }
   }
   for (int index = 0; index < std::ssize(input.partitions); ++index) {
@@ -38,6 +41,11 @@ std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
     watermark = reader_.ComputeWatermark(row);
   });
   return watermark;
+}
+
+void TableScan::EmitTick(int64_t step) {
+  if (std::exchange(tick_, GetTick(step)) == GetTick(step)) return;
+  if (const std::optional<ClockTick> tick = clock_rule_.FindTick(step)) consumer_.ConsumeTick(*tick);
 }
 
 void TableScan::EmitWatermark(int64_t watermark, TableActivity activity) {

@@ -21,7 +21,7 @@ class TableScan {
     virtual ~Consumer() = default;
     // `origin.watermark` is that of the row's partition, before the row.
     virtual void ConsumeRow(const Row& row, const OrderKey& origin, bool has_advanced_watermark) = 0;
-    virtual void ConsumeTick(int64_t /*time_ms*/) {}  // See RowOperator::ProcessTick.
+    virtual void ConsumeTick(const ClockTick& /*tick*/) {}  // See RowOperator::ProcessTick.
     // `watermark` never decreases.
     virtual void ConsumeWatermark(int64_t watermark, TableActivity activity) = 0;
   };
@@ -41,10 +41,12 @@ class TableScan {
             const RowSample& sample, const OverridesByPartition& overrides, bool ends_at_stop, Consumer& consumer);
 
   const WatermarkOptions& options() const { return options_; }
+  const TableClockRule& clock_rule() const { return clock_rule_; }
   bool is_bounded() const { return is_bounded_; }
   std::vector<Partition>& partitions() { return partitions_; }
 
-  // Of kind kPassTable. Their partition ids and positions are bounds, which need not name a record.
+  // Of the kinds kPassTable and kResetPasses. Their partition ids and positions are bounds, which need not name a
+  // record.
   const std::vector<WatermarkOverride>& passes() const { return passes_; }
 
   // Requires that the partition's cursor has nothing left.
@@ -54,10 +56,9 @@ class TableScan {
   // nothing for NULL.
   std::optional<int64_t> EmitNextRow(Partition& partition);
 
-  // In append order, precedes the rows of `step`.
-  void EmitTick(int64_t step) {
-    if (std::exchange(tick_, GetTick(step)) != GetTick(step)) consumer_.ConsumeTick(tick_ * options_.tick_interval_ms);
-  }
+  // In append order, the first precedes all steps, and the second the rows of `step`.
+  void EmitStartTick() { consumer_.ConsumeTick(clock_rule_.GetStartTick()); }
+  void EmitTick(int64_t step);
 
   // Raises the table's watermark to at least `watermark`.
   void EmitWatermark(int64_t watermark, TableActivity activity = TableActivity::kActive);
@@ -72,6 +73,7 @@ class TableScan {
  private:
   TableReader reader_;
   WatermarkOptions options_;
+  TableClockRule clock_rule_;
   bool is_bounded_;
   bool ends_at_stop_;
   Consumer& consumer_;

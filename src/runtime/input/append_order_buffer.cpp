@@ -99,7 +99,8 @@ bool AppendOrderBuffer::AdvanceClock(const PendingChunk& pending, bool awaits_su
     timestamp = kMinClock;
     return true;
   }
-  if (table_.watermark_options.order == ScanOrder::kInherited) timestamp = std::clamp(watermark_, kMinClock, kMaxClock);
+  if (table_.watermark_options.order == ScanOrder::kInherited)
+    timestamp = table_.clock_rule.GetPlainTimestamp(watermark_);
   ReplayOverrides(offset);
   const std::optional<bool> is_ignored =
       table_.makes_timing_decisions ? ShouldIgnoreTimestamp(pending, awaits_successors) : offset < ignored_end_offset_;

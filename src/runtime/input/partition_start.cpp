@@ -69,4 +69,11 @@ std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState
   return starts;
 }
 
+LegacyClock ChooseLegacyClock(const std::vector<PartitionState>& restored_partitions,
+                              const std::optional<OverridesByPartition>& replayed_overrides, int table_index) {
+  if (replayed_overrides && FindTableProgress(restored_partitions, table_index) == nullptr)
+    return FindLegacyClock(*replayed_overrides, table_index);
+  return FindLegacyClock(restored_partitions, table_index);
+}
+
 }  // namespace lockstep

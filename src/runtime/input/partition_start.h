@@ -6,6 +6,7 @@
 
 #include "physical/physical_plan.h"
 #include "runtime/snapshot.h"
+#include "types/override_groups.h"
 
 namespace lockstep {
 
@@ -25,5 +26,9 @@ ScanMode ChooseRestoredMode(const std::set<ScanMode>& restored_modes, ScanMode m
 std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState>& restored_partitions,
                                                 const TableDefinition& table, int partition_count,
                                                 const Pipeline& pipeline, std::optional<ScanOrder> order);
+
+// A replay that has no progress yet takes it from its overrides.
+LegacyClock ChooseLegacyClock(const std::vector<PartitionState>& restored_partitions,
+                              const std::optional<OverridesByPartition>& replayed_overrides, int table_index);
 
 }  // namespace lockstep

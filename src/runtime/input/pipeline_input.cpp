@@ -96,6 +96,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
     table.session_boundaries = ListSessionBoundaries(graph.plan().logical_plan);
   const bool can_be_idle = table.makes_timing_decisions && (is_append_order_ || !table.is_bounded);
   if (!can_be_idle || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
+  table.clock_rule = {table.watermark_options.order != ScanOrder::kInherited, table.watermark_options.tick_interval_ms,
+                      ChooseLegacyClock(restored_partitions, replayed_overrides, table_index)};
   table.is_timestamp_order = is_timestamp_order_;
   table.index_in_pipeline = tables_.size() - 1;
   table.has_independent_watermarks = table.watermark_options.idle_timeout_ms == 0 && partitions.size() > 1;

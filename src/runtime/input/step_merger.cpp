@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/input/partition_start.h"
 #include "types/calendar.h"
 
 namespace lockstep {
@@ -9,6 +10,9 @@ namespace {
 
 // A table that keeps receiving records is passed only if its clock is this far behind that of another.
 constexpr int64_t kMaxClockLagMs = 5000;
+
+// A stored pass that is further ahead of the wall time has not come from an append timestamp.
+constexpr int64_t kMaxPassLeadMs = 5000;
 
 // The rank in the merged order of the rows, or the end, of one table's step. See WatermarkOverride::Kind::kPassTable.
 struct MergeKey {
@@ -30,6 +34,13 @@ OrderKey FindCut(const MergeKey& key, int table_index, int64_t delayed_step) {
 }
 
 OrderKey GetFirstKey(const WatermarkOverride& pass) { return {pass.step, pass.partition_id, pass.position}; }
+
+// A cut before or after all rows of a step names no partition, and an override must name one of its table.
+WatermarkOverride MakeCutOverride(WatermarkOverride::Kind kind, int table_index, const OrderKey& cut) {
+  const int64_t partition_id =
+      std::clamp(cut.partition_id, MakePartitionId(table_index, 0), MakePartitionId(table_index + 1, 0) - 1);
+  return {.kind = kind, .partition_id = partition_id, .position = cut.position, .step = cut.rank};
+}
 
 // A scan that its operator skips stops following other tables. This key of TableProgress::followed_watermarks, which no
 // scan follows, has the watermark that it had reached.
@@ -85,6 +96,9 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   Table& table =
       tables_[table_index] = {table_index, step.pipeline_index, source_index, !source.HasDeterministicOutliers()};
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
+  table.progress.legacy_clock = ChooseLegacyClock(restored_partitions, replayed_overrides, table_index);
+  table.clock_rule = {source.GetWatermarkOptions().order != ScanOrder::kInherited, tick_interval_ms_,
+                      *table.progress.legacy_clock};
   next_step_number_ = std::max(next_step_number_, table.progress.next_step_number);
   replays_overrides_ = replayed_overrides.has_value();
   if (!replays_overrides_) {
@@ -95,6 +109,10 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
     if (GetTableIndex(partition_id) != table_index) continue;
     for (const WatermarkOverride& entry : overrides) {
       if (entry.kind == WatermarkOverride::Kind::kPassTable) table.replayed_passes.push_back(entry);
+      if (entry.kind == WatermarkOverride::Kind::kResetPasses) {
+        throw JobError("the overrides of table '{}' reset its passes; replay them with `lockstep reference`",
+                       step.table->name);
+      }
       if (entry.kind == WatermarkOverride::Kind::kPropagateIdleness) {
         table.propagation_step = std::min(table.propagation_step, entry.step);
       }
@@ -151,9 +169,15 @@ int64_t StepMerger::ChooseDelayedStep(const Table& table, const EpochReport& rep
 }
 
 void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epochs, std::vector<int64_t>& watermarks) {
-  // An operator that the job has gained since the checkpoint needs the restored watermarks.
-  if (!std::exchange(has_started_, true)) UpdateOutputs(epochs);
-  if (plan.consumes_input) MergeSteps(plan, epochs);
+  if (!std::exchange(has_started_, true)) {
+    for (const auto& [table_index, table] : tables_) ReportTick(table_index, table.clock_rule.GetStartTick(), epochs);
+    // An operator that the job has gained since the checkpoint needs the restored watermarks.
+    UpdateOutputs(epochs);
+  }
+  if (plan.consumes_input) {
+    MergeSteps(plan, epochs);
+    ResetFuturePasses(plan.median_wall_time_ms, epochs);
+  }
   for (const Output& output : outputs_) watermarks[output.source_index] = output.GetWatermark();
 }
 
@@ -179,7 +203,8 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
     if (!key.is_end) {
       if (const OrderKey& cut = plan.pipelines[table.pipeline_index].cut; summary->has_rows && cut != progress.cut) {
         RecordPass(table, key.step, epochs);
-        if (cut > OrderKey{key.step}) ReportTick(key.table_index, key.step, epochs);
+        const std::optional<ClockTick> tick = table.clock_rule.FindTick(key.step);
+        if (tick && cut > OrderKey{key.step}) ReportTick(key.table_index, *tick, epochs);
       }
       step_numbers[key.table_index].push_back(next_step_number_++);
       for (Output& output : outputs_) {
@@ -237,14 +262,25 @@ void StepMerger::RecordPass(Table& table, int64_t step, std::map<int, TableEpoch
   if (step >= progress.delayed_step || progress.recorded_delayed_step == progress.delayed_step) return;
   progress.recorded_delayed_step = progress.delayed_step;
   if (!is_first_node_) return;
-  // A cut before or after all rows of a step names no partition, and an override must name one of its table.
-  const int64_t partition_id = std::clamp(progress.cut.partition_id, MakePartitionId(table.table_index, 0),
-                                          MakePartitionId(table.table_index + 1, 0) - 1);
-  epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kPassTable,
-                                                  .partition_id = partition_id,
-                                                  .position = progress.cut.position,
-                                                  .step = progress.cut.rank,
-                                                  .delayed_step = progress.delayed_step});
+  WatermarkOverride pass = MakeCutOverride(WatermarkOverride::Kind::kPassTable, table.table_index, progress.cut);
+  pass.delayed_step = progress.delayed_step;
+  epochs[table.source_index].overrides.push_back(pass);
+}
+
+// Releases up to 0.4.0 passed topics to the event time of a file's future-dated row. No clock could pass them again.
+void StepMerger::ResetFuturePasses(int64_t wall_time_ms, std::map<int, TableEpoch>& epochs) {
+  bool has_future_pass = false;
+  for (auto& [table_index, table] : tables_) {
+    has_future_pass |= std::exchange(table.progress.has_legacy_passes, false) &&
+                       table.progress.delayed_step > GetStepAfter(wall_time_ms + kMaxPassLeadMs);
+  }
+  if (!has_future_pass || replays_overrides_) return;
+  for (auto& [table_index, table] : tables_) {
+    table.progress.delayed_step = table.progress.recorded_delayed_step = kMinWatermark;
+    if (!is_first_node_) continue;
+    epochs[table.source_index].overrides.push_back(
+        MakeCutOverride(WatermarkOverride::Kind::kResetPasses, table_index, table.progress.cut));
+  }
 }
 
 int64_t StepMerger::UpdateScanWatermark(const Output& output, size_t scan_index) {
@@ -334,14 +370,14 @@ void StepMerger::ReportChange(const Output& output, size_t node_index, int64_t w
       {{step_number, partition_id}, partition_id, table_watermark, scan_index, watermark});
 }
 
-void StepMerger::ReportTick(int table_index, int64_t step, std::map<int, TableEpoch>& epochs) {
+void StepMerger::ReportTick(int table_index, const ClockTick& tick, std::map<int, TableEpoch>& epochs) {
   for (const Output& output : outputs_) {
     const auto scan = std::ranges::find(output.scans, table_index, &ScanWatermark::table_index);
     if (scan == output.scans.end() || !scan->reports_ticks) continue;
     const OrderKey cause{next_step_number_++, MakePartitionId(table_index, 0)};  // Every node must count it.
     if (!output.reports_changes) continue;
     epochs[output.source_index].watermark_changes.push_back(
-        {cause, cause.partition_id, kMinWatermark, kTickIndex, GetTick(step) * tick_interval_ms_});
+        {cause, cause.partition_id, kMinWatermark, EncodeTickIndex(tick.kind), tick.time_ms});
   }
 }
 

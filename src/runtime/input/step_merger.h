@@ -36,6 +36,7 @@ class StepMerger {
     int source_index = 0;  // Of the SourceStep that reads it.
     bool can_be_passed = false;
     TableProgress progress;
+    TableClockRule clock_rule;
     std::deque<WatermarkOverride> replayed_passes;
     int64_t propagation_step = kMaxWatermark;  // See WatermarkOverride::Kind::kPropagateIdleness.
   };
@@ -65,7 +66,8 @@ class StepMerger {
   void PropagateIdleness(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
   int64_t UpdateFloor(const WatermarkTree& tree, size_t node_index);
   void ReportChange(const Output& output, size_t node_index, int64_t watermark, std::map<int, TableEpoch>& epochs);
-  void ReportTick(int table_index, int64_t step, std::map<int, TableEpoch>& epochs);
+  void ResetFuturePasses(int64_t wall_time_ms, std::map<int, TableEpoch>& epochs);
+  void ReportTick(int table_index, const ClockTick& tick, std::map<int, TableEpoch>& epochs);
   void UpdateOutputs(std::map<int, TableEpoch>& epochs);
 
   bool is_first_node_ = false;

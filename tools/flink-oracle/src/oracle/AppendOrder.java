@@ -44,8 +44,6 @@ final class AppendOrder {
     /** Every step that ends, with the changes of its overrides. */
     private final TreeMap<Step, List<Runnable>> stepEnds = new TreeMap<>(Map.of(Step.BEFORE_FIRST, new ArrayList<>()));
     private boolean hasIdlePartition;
-    /** The start of the tick of the last emitted record. */
-    private long tickMillis;
     /** Those of the partitions that count for the table's watermark. */
     private final List<ReplayingStrategy.SplitState> splitStates = new ArrayList<>();
 
@@ -114,10 +112,15 @@ final class AppendOrder {
         WatermarkEvaluator evaluator = new WatermarkEvaluator(source.watermarks());
         long watermark = Long.MIN_VALUE;
         long clock = -MAX_CLOCK;
+        long legacyEndTick = schedule.listOverrides(source.tableName(), 0).stream()
+                .filter(entry -> entry.kind().equals("end_legacy_clock"))
+                .mapToLong(entry -> entry.getStep("step").tick).findFirst().orElse(Long.MIN_VALUE);
+        long legacyEndMillis = Math.clamp(legacyEndTick, -MAX_CLOCK, MAX_CLOCK / settings.tickIntervalMillis)
+                * settings.tickIntervalMillis;
         Map<Long, Long> tickStartOffsets = new TreeMap<>();
         for (long offset = 0; !partition.rows().isEmpty(); offset++) {
             RowData row = partition.rows().poll();
-            long timestamp = column < 0 ? watermark
+            long timestamp = column < 0 ? Math.min(watermark, legacyEndMillis)
                     : row.isNullAt(column) || row.getLong(column) < 0 ? Long.MIN_VALUE : row.getLong(column);
             long shiftMillis = 0;
             long acceptedWatermark = Long.MIN_VALUE;
@@ -149,8 +152,11 @@ final class AppendOrder {
                 watermark = Math.max(watermark, raisedWatermark);
             }
             stepEnds.putIfAbsent(step, new ArrayList<>());
+            boolean movesTtlClock = tick < legacyEndTick || column >= 0 && clock >= -MAX_CLOCK / 2;
             addEvent(step, partition.split().index(), offset, () -> {
-                ClockedStateBackend.tickMillis = tickMillis = tick * settings.tickIntervalMillis;
+                if (movesTtlClock) {
+                    schedule.tickClocks.recordTick(tick * settings.tickIntervalMillis);
+                }
                 partition.emitRow(row, isOutlier);
             });
         }
@@ -167,10 +173,7 @@ final class AppendOrder {
         }
         long[] sortKey = {delayedStep.tick, delayedStep.index, step.tick, step.index,
             partitionIndex == STEP_END ? 1 : 0, source.tableIndex(), partitionIndex, offset};
-        events.add(new CanonicalSchedule.Event(sortKey, Thread.currentThread(), () -> {
-            ClockedStateBackend.tickMillis = tickMillis;
-            action.run();
-        }));
+        events.add(new CanonicalSchedule.Event(sortKey, Thread.currentThread(), action));
     }
 
     /** Calls what Flink's timer calls every pipeline.auto-watermark-interval. */

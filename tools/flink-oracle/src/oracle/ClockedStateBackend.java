@@ -14,12 +14,6 @@ import org.apache.flink.streaming.api.operators.InternalTimerService;
 
 /** Flink's default backend, whose state TTL follows the clock of docs/equality.md instead of the wall clock. */
 public final class ClockedStateBackend implements StateBackend, StateBackendFactory<ClockedStateBackend> {
-    /**
-     * In append order: the start of the last record's tick in the table whose event is running. Unless a table is
-     * passed or ends a step without a record, that is the clock of every operator that the event reaches.
-     */
-    static volatile long tickMillis;
-
     private final HashMapStateBackend backend = new HashMapStateBackend();
 
     @Override
@@ -33,8 +27,8 @@ public final class ClockedStateBackend implements StateBackend, StateBackendFact
             throws Exception {
         WatermarkClock watermarkClock = new WatermarkClock(parameters.getEnv());
         CanonicalSchedule.current.eventListeners.add(watermarkClock::currentTimestamp);
-        TtlTimeProvider clock = () ->
-                CanonicalSchedule.current.appendSettings != null ? tickMillis : watermarkClock.currentTimestamp();
+        TtlTimeProvider clock = CanonicalSchedule.current.appendSettings == null
+                ? watermarkClock : CanonicalSchedule.current.tickClocks.getClock(parameters.getEnv().getJobVertexId());
         return backend.createKeyedStateBackend((KeyedStateBackendParameters<K>) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {KeyedStateBackendParameters.class},
                 (proxy, method, arguments) ->
