@@ -1,6 +1,12 @@
 #include "connectors/diagnostic_sinks.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <climits>
 #include <cstdio>
+#include <mutex>
+#include <system_error>
 #include <utility>
 
 #include "connectors/line_staging.h"
@@ -16,6 +22,25 @@ class DiscardingEncoder final : public SinkEncoder {
   void Encode(const Batch& /*rows*/, std::string& /*staged_bytes*/) override {}
 };
 
+bool SetFileLock(std::FILE* stream, short type) {
+  const struct flock lock{.l_type = type, .l_whence = SEEK_SET};
+  return TEMP_FAILURE_RETRY(fcntl(fileno(stream), F_SETLKW, &lock)) == 0;
+}
+
+// Nodes can share a pipe, which keeps only a write of up to PIPE_BUF bytes whole. `text` is within that limit or is one
+// line, for which the lock excludes the other nodes. The kernel releases the lock of a killed node.
+void WriteLines(std::FILE* stream, std::string_view text) {
+  static std::mutex mutex;  // The threads of a process share its file locks.
+  if (text.empty()) return;
+  const std::scoped_lock lock(mutex);
+  const bool is_written = SetFileLock(stream, F_WRLCK) &&
+                          std::fwrite(text.data(), 1, text.size(), stream) == text.size() && std::fflush(stream) == 0;
+  const int error_number = errno;
+  SetFileLock(stream, F_UNLCK);
+  if (!is_written)
+    throw JobError("the print sink cannot write to its stream: {}", std::system_category().message(error_number));
+}
+
 class PrintPublisher final : public SinkPublisher {
  public:
   PrintPublisher(std::FILE* stream, std::string line_prefix) : stream_(stream), line_prefix_(std::move(line_prefix)) {}
@@ -23,10 +48,11 @@ class PrintPublisher final : public SinkPublisher {
   void Publish(const OutputUnit& unit) override {
     for (const auto& load_segment : unit.segment_loaders) {
       std::string text;
-      ForEachStagedLine(load_segment(), [&](std::string_view line) { text.append(line_prefix_).append(line) += '\n'; });
-      if (std::fwrite(text.data(), 1, text.size(), stream_) != text.size() || std::fflush(stream_) != 0) {
-        throw JobError("the print sink cannot write to its stream");
-      }
+      ForEachStagedLine(load_segment(), [&](std::string_view line) {
+        if (text.size() + line_prefix_.size() + line.size() >= PIPE_BUF) WriteLines(stream_, std::exchange(text, {}));
+        text.append(line_prefix_).append(line) += '\n';
+      });
+      WriteLines(stream_, text);
     }
   }
 
