@@ -5,6 +5,7 @@
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
+#include "cli/logging.h"
 #include "cli/status_text.h"
 #include "cluster/jobs/job_admission.h"
 #include "server/api_client.h"
@@ -123,12 +124,12 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   const ChangeReport changes = DecodeChangeReport(reply.value("changes", Json::array()));
   // The cluster itself drains a running job whose edit needs that.
   if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport({changes}));
-  if (reply.contains("warning")) fmt::print(stderr, "warning: {}\n", reply["warning"].get<std::string>());
+  if (reply.contains("warning")) PrintOutcome(spdlog::level::warn, reply["warning"]);
   fmt::print("{}", FormatChangeReport(changes));
   const Json accepted = WaitForStart(options, job_path, reply);
   if (waits || accepted["state"] != "running") return ReportEnd(WaitForEnd(options, job_path, accepted, false));
   if (!accepted["error"].is_null())
-    fmt::print(stderr, "warning: the job's last attempt failed: {}\n", accepted["error"].get<std::string>());
+    PrintOutcome(spdlog::level::warn, "the job's last attempt failed: " + accepted["error"].get<std::string>());
   fmt::print("Job '{}' is running.\n", client.job_name);
 }
 

@@ -6,6 +6,9 @@
 
 namespace lockstep {
 
+// Makes the default logger write lines of text to the standard error.
+void EnableTextLogs();
+
 // Makes the default logger write one JSON object per line. Call it before other threads log.
 void EnableJsonLogs();
 

@@ -1,4 +1,3 @@
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -11,7 +10,7 @@ namespace {
 
 int RunCommand(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
-  spdlog::set_default_logger(spdlog::stderr_color_mt("lockstep"));
+  lockstep::EnableTextLogs();
 
   CLI::App app("Runs Flink SQL window queries with exactly the reference engine's answers.", "lockstep");
   app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 
@@ -26,7 +27,11 @@ std::string FormatTable(const std::vector<TextRow>& rows) {
 }
 
 std::string MakePrintable(std::string text) {
-  std::ranges::replace_if(text, [](unsigned char byte) { return (byte < ' ' && byte != '\n') || byte == 0x7f; }, '?');
+  // The second alternative is the UTF-8 form of the C1 controls.
+  static const RE2 kControl(R"([\x00-\x08\x0b-\x1f\x7f]|\xc2[\x80-\x9f])", RE2::Latin1);
+  static const RE2 kUnindentedLine(R"(\n([^ \n]))", RE2::Latin1);
+  RE2::GlobalReplace(&text, kControl, "?");
+  RE2::GlobalReplace(&text, kUnindentedLine, "\n  \\1");
   return text;
 }
 

@@ -43,7 +43,10 @@ HttpResult SendHttpRequest(const HttpRequestOptions& request) {
     set_option(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
     set_option(CURLOPT_XOAUTH2_BEARER, request.bearer_token->c_str());
   }
-  if (request.truststore_path) set_option(CURLOPT_CAINFO, request.truststore_path->c_str());
+  if (request.truststore_path) {
+    set_option(CURLOPT_CAINFO, request.truststore_path->c_str());
+    set_option(CURLOPT_CAPATH, nullptr);  // Its default adds the system's authorities.
+  }
   if (request.keystore_path) {
     set_option(CURLOPT_SSLCERT, request.keystore_path->c_str());
     set_option(CURLOPT_SSLCERTTYPE, request.keystore_path->ends_with(".pem") ? "PEM" : "P12");

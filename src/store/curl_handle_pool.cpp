@@ -69,7 +69,9 @@ void PrepareCurlRequest(const CurlHandle& handle, const std::string& url, const 
   curl_easy_setopt(handle.get(), CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, AppendDownload);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &response_body);
-  if (!ca_bundle_path.empty()) curl_easy_setopt(handle.get(), CURLOPT_CAINFO, ca_bundle_path.c_str());
+  if (ca_bundle_path.empty()) return;
+  curl_easy_setopt(handle.get(), CURLOPT_CAINFO, ca_bundle_path.c_str());
+  curl_easy_setopt(handle.get(), CURLOPT_CAPATH, nullptr);  // Its default adds the system's authorities.
 }
 
 std::string EncodeUrlComponent(const std::string& text) {
