@@ -39,11 +39,12 @@ struct AuditArguments : StoredJobArguments {
 
 void PrintGaps(const SinkVerification& sink) {
   for (const auto& [after_watermark, until_window_start, is_acknowledged] : sink.gaps) {
-    fmt::print("{}: a change of the job left a gap{}{}\n", sink.sink_name,
-               after_watermark == kMinWatermark ? "" : " after the watermark " + FormatWatermark(after_watermark),
-               until_window_start == kMaxWatermark
-                   ? ""
-                   : " in the windows that start before " + FormatWatermark(until_window_start));
+    fmt::print(
+        "{}: a change of the job left a gap{}{}\n", sink.sink_name,
+        after_watermark == kMinWatermark ? "" : " after the watermark " + FormatWatermark(after_watermark) + " UTC",
+        until_window_start == kMaxWatermark
+            ? ""
+            : " in the windows that start before " + FormatWatermark(until_window_start));
   }
 }
 
@@ -111,7 +112,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries{}",
                     selection.from || selection.until ? ", or has no window column" : "");
   }
-  std::vector<TextRow> rows = {{"SINK", "RESULT", "COMMITTED", "DUE", "COMPLETE THROUGH"}};
+  std::vector<TextRow> rows = {{"SINK", "RESULT", "COMMITTED", "DUE", "COMPLETE THROUGH (UTC)"}};
   int64_t row_count = 0;
   for (const SinkVerification& sink : verification.sinks) {
     rows.push_back({sink.sink_name, DescribeResult(sink), std::to_string(sink.committed_row_count),

@@ -38,7 +38,7 @@ std::string FormatWatermarkText(const proto::AttemptMetrics& metrics) {
   int64_t watermark = kMaxWatermark;
   for (const auto& partition : metrics.slowest_partitions()) watermark = std::min(watermark, partition.watermark());
   if (!IsCalendarWatermark(watermark)) return "";
-  return absl::FormatTime(" | watermark %Y-%m-%d %H:%M:%S", absl::FromUnixMillis(watermark), absl::UTCTimeZone());
+  return absl::FormatTime(" | watermark %Y-%m-%d %H:%M:%S UTC", absl::FromUnixMillis(watermark), absl::UTCTimeZone());
 }
 
 // A line that wraps could not be erased. Whole fields are dropped from its end.

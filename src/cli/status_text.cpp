@@ -86,7 +86,8 @@ std::string FormatSwitchText(const Json& queries) {
 }
 
 std::string FormatQueriesText(const Json& queries) {
-  std::vector<TextRow> rows = {{"SINK", "MODE", "ROWS", "LATE", "STATE", "CPU-S", "WATERMARK", "COMPLETE THROUGH"}};
+  std::vector<TextRow> rows = {
+      {"SINK", "MODE", "ROWS", "LATE", "STATE", "CPU-S", "WATERMARK (UTC)", "COMPLETE THROUGH (UTC)"}};
   for (const Json& query : queries) {
     rows.push_back(
         {FormatText(query["sink"]) + (query.contains("outgoing") ? " (outgoing)" : ""), query["mode"],
