@@ -4,5 +4,6 @@ target_compile_options(lockstep_connectors PRIVATE -Wthread-safety)
 
 # The include directory stays off the command lines of all other files.
 pkg_check_modules(libpq REQUIRED libpq)
-set_source_files_properties(jdbc/postgres_connection.cpp PROPERTIES INCLUDE_DIRECTORIES "${libpq_INCLUDE_DIRS}")
+set_source_files_properties(jdbc/postgres_connection.cpp jdbc/session_pool.cpp
+                            PROPERTIES INCLUDE_DIRECTORIES "${libpq_INCLUDE_DIRS}")
 target_link_libraries(lockstep_connectors PRIVATE ${libpq_LINK_LIBRARIES})

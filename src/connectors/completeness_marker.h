@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "connectors/checkpoint_history.h"
+#include "connectors/published_unit.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -39,6 +40,7 @@ struct CompletenessMarker {
   MarkerBaseline baseline;
   std::function<void()> confirm_ownership = [] {};
   int64_t trailing_row_limit = kMaxWatermark;  // Rows with a later event time may still follow. See MarkerBound.
+  std::vector<PublishedUnit> published_units;  // As in PublishedOutput.
 };
 
 // The fields of a published marker that never decrease.

@@ -71,6 +71,19 @@ void CollectScannedColumns(const LogicalNode& node, int table_index, std::set<in
   for (const LogicalNodePtr& input : node.inputs) CollectScannedColumns(*input, table_index, columns);
 }
 
+// Groups by table index the filters directly above a scan of whole columns.
+void CollectScanFilters(const LogicalNode& node, std::map<int, std::vector<ExpressionPtr>>& filters) {
+  for (const LogicalNodePtr& input : node.inputs) CollectScanFilters(*input, filters);
+  const auto* calc = std::get_if<CalcNode>(&node.operation);
+  if (calc == nullptr || calc->filter == nullptr) return;
+  const auto* scan = std::get_if<ScanNode>(&node.inputs.front()->operation);
+  if (scan == nullptr || std::ranges::any_of(scan->fields, [](const FieldPath& path) { return path.size() > 1; }))
+    return;
+  filters[scan->table->table_index].push_back(ReplaceColumns(calc->filter, [&](const Expression& column) {
+    return MakeColumnReference(scan->fields.at(column.column_index).front(), column.type);
+  }));
+}
+
 std::vector<int> ListUsedColumns(const LogicalPlan& plan, const TableDefinition& table) {
   std::set<int> columns;
   for (const Query& query : plan.queries) CollectScannedColumns(*query.root, table.table_index, columns);
@@ -110,8 +123,10 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
                                std::shared_ptr<SnapshotStore> snapshot_store) {
   std::map<int, TablePtr> source_tables;
   std::map<int, TablePtr> sink_tables;
+  std::map<int, std::vector<ExpressionPtr>> filters;
   for (const Query& query : plan.queries) {
     CollectScannedTables(*query.root, source_tables);
+    CollectScanFilters(*query.root, filters);
     sink_tables[query.sink->table_index] = query.sink;
   }
   std::map<int, TablePtr> used_tables = source_tables;
@@ -126,7 +141,8 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
                                    plan.settings,
                                    working_directory,
                                    is_source ? ListUsedColumns(plan, *table) : std::vector<int>(),
-                                   connectors.snapshot_store};
+                                   connectors.snapshot_store,
+                                   std::move(filters[table_index])};
     const bool is_sink = sink_tables.contains(table_index);
     if (const auto key = table->options.find(GetPartitionKeyOption(0));
         key != table->options.end() && options.FindString("connector") != "filesystem") {

@@ -20,6 +20,7 @@ struct ConnectorContext {
   const std::filesystem::path& working_directory;
   std::vector<int> used_columns;  // Of a source's stored row: those that any query or the watermark reads, ascending.
   std::shared_ptr<SnapshotStore> snapshot_store;
+  std::vector<ExpressionPtr> filters;  // Over a source's stored row: those that queries apply directly to its scans.
 };
 
 // Also accepts those of Flink's 'scan.watermark.' options that only tune its schedule.

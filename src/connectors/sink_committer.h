@@ -44,6 +44,9 @@ class SinkPublisher {
   // runs. Throws TransientError if the call should be repeated.
   virtual void Publish(const OutputUnit& unit) = 0;
 
+  // Optional: returns the unit of the last successful Publish, if the destination can lose it.
+  virtual std::optional<PublishedUnit> GetLastUnit() const { return std::nullopt; }
+
   // Optional: does ahead of time what the first Publish would have to do. Throws as Publish does.
   virtual void Prepare() {}
 
@@ -65,6 +68,8 @@ struct PublisherOptions {
   std::stop_token stop_token;  // Tells, without I/O, that the node has ended the attempt.
   // Publish throws JobError if the destination's completeness marker conflicts with this and `history`.
   MarkerBaseline baseline;
+  // Of earlier attempts. Publish throws JobError if the destination has lost one.
+  std::vector<PublishedUnit> published_units;
 };
 
 struct SinkClaim {
@@ -72,6 +77,7 @@ struct SinkClaim {
   CheckpointHistory history;  // Up to the checkpoint from which the job resumes.
   bool is_new = true;         // No checkpoint of the job has this sink, so the destination may be unclaimed.
   uint64_t proposed_id = 0;   // Random. It becomes the id of a destination that has none.
+  std::vector<PublishedUnit> published_units;  // Of all the job's sinks. See PublisherOptions.
 };
 
 struct ClaimedDestination {
@@ -92,6 +98,7 @@ struct PublishedOutput {
   int64_t wall_time_ms = 0;
   bool is_last = false;                             // The job is stopping or has finished.
   std::function<void()> confirm_ownership = [] {};  // As in PublisherOptions.
+  std::vector<PublishedUnit> published_units;       // Likewise, and of this attempt.
 };
 
 // Makes a sink's staged bytes visible exactly once. The methods are in the order in which a job calls them.

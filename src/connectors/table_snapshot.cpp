@@ -11,7 +11,8 @@
 namespace lockstep {
 namespace {
 
-// A descriptor is this word and the layout hash, and then the key and the record count of each object.
+// A descriptor is this word and the layout hash, then the key and the record count of each object, and then the
+// annotation, if any.
 constexpr std::string_view kDescriptorPrefix = "table-snapshot ";
 constexpr size_t kTargetContentSize = size_t{4} << 20;
 
@@ -23,14 +24,21 @@ struct SnapshotObject {
 struct Snapshot {
   uint64_t layout_hash = 0;
   std::deque<SnapshotObject> objects;
+  std::string annotation;
 };
 
 Snapshot ParseDescriptor(const std::string& descriptor) {
   Snapshot snapshot;
-  if (!descriptor.starts_with(kDescriptorPrefix)) return snapshot;
+  if (!IsSnapshotDescriptor(descriptor)) return snapshot;
   std::istringstream words(descriptor.substr(kDescriptorPrefix.size()));
   words >> snapshot.layout_hash;
-  for (SnapshotObject object; words >> object.key >> object.record_count;) snapshot.objects.push_back(object);
+  for (SnapshotObject object; words >> object.key;) {
+    if (words >> object.record_count) {
+      snapshot.objects.push_back(object);
+    } else {
+      snapshot.annotation = object.key;
+    }
+  }
   return snapshot;
 }
 
@@ -120,8 +128,9 @@ void TableSnapshotWriter::AppendLine(std::string_view line) {
   if (lines_.append(line).size() >= kTargetContentSize) WriteObject();
 }
 
-std::string TableSnapshotWriter::FinishSnapshot() && {
+std::string TableSnapshotWriter::FinishSnapshot(std::string_view annotation) && {
   if (!lines_.empty()) WriteObject();
+  if (!annotation.empty()) descriptor_ += fmt::format(" {}", annotation);
   return std::move(descriptor_);
 }
 
@@ -132,6 +141,10 @@ void TableSnapshotWriter::WriteObject() {
   descriptor_ += fmt::format(" {} {}", key, std::ranges::count(lines_, '\n'));
   lines_.clear();
 }
+
+bool IsSnapshotDescriptor(const std::string& descriptor) { return descriptor.starts_with(kDescriptorPrefix); }
+
+std::string GetSnapshotAnnotation(const std::string& descriptor) { return ParseDescriptor(descriptor).annotation; }
 
 uint64_t GetSnapshotLayoutHash(const std::string& descriptor) { return ParseDescriptor(descriptor).layout_hash; }
 

@@ -22,8 +22,8 @@ class TableSnapshotWriter {
   // `line` is one record, and ends with its only line feed.
   void AppendLine(std::string_view line);
 
-  // Returns the PartitionInfo::descriptor of the snapshot, which is then durable.
-  std::string FinishSnapshot() &&;
+  // Returns the PartitionInfo::descriptor of the snapshot, which is then durable. `annotation` has no space.
+  std::string FinishSnapshot(std::string_view annotation = "") &&;
 
  private:
   void WriteObject();
@@ -34,7 +34,9 @@ class TableSnapshotWriter {
   std::string lines_;
 };
 
+bool IsSnapshotDescriptor(const std::string& descriptor);
 uint64_t GetSnapshotLayoutHash(const std::string& descriptor);
+std::string GetSnapshotAnnotation(const std::string& descriptor);
 
 // Returns the keys of the snapshot's objects, or none if `descriptor` is of another kind of partition.
 std::vector<std::string> ListSnapshotKeys(const std::string& descriptor);

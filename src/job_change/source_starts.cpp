@@ -11,6 +11,7 @@
 #include "checkpoint/stored_message.h"
 #include "connectors/log_partition.h"
 #include "connectors/lost_input_error.h"
+#include "connectors/table_snapshot.h"
 #include "plan/option_class.h"
 #include "plan/original_pattern.h"
 #include "types/order_key.h"
@@ -203,6 +204,11 @@ void SaveFirstListings(const PhysicalPlan& plan, proto::Manifest& manifest) {
     if (!IsUnread(manifest, table.table_index())) continue;
     const std::optional<proto::FirstListing> key = FindSavedListingKey(plan, manifest, table.table_index());
     if (!key) continue;
+    // A skip entry refers to the latest copy of a table.
+    if (!table.partitions().empty() && IsSnapshotDescriptor(table.partitions(0).connector_descriptor())) {
+      EraseIf(*manifest.mutable_first_listings(),
+              [&](const proto::FirstListing& listing) { return MatchListing(listing, *key) == ListingMatch::kExact; });
+    }
     const proto::FirstListing* saved = FindFirstListing(manifest, *key);
     if (saved != nullptr && MatchListing(*saved, *key) == ListingMatch::kExact) continue;
     proto::FirstListing& listing = *manifest.add_first_listings();

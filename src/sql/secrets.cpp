@@ -62,10 +62,14 @@ bool HasLiteralCredential(std::string_view key, re2::StringPiece value) {
 }
 
 bool HasLiteralUrlParameter(std::string_view text) {
-  static const RE2 kParameter = CompilePattern(R"([?&]([\w.-]+)=([^&\s]*))");
+  // A parameter can follow a wrong separator, and so be part of the previous one's value.
+  static const RE2 kParameter = CompilePattern(R"([?&;,:\s]([\w.-]+)=)");
   bool has_literal = false;
   ForEachMatch(text, kParameter, [&](const Groups& groups) {
-    has_literal |= IsSecretKey({groups[1].data(), groups[1].size()}) && HasLiteralCredential("password", groups[2]);
+    std::string_view value = text.substr(groups[0].data() + groups[0].size() - text.data());
+    value = value.substr(0, value.find_first_of("& \t\r\n"));
+    has_literal |= IsSecretKey({groups[1].data(), groups[1].size()}) &&
+                   HasLiteralCredential("password", {value.data(), value.size()});
   });
   return has_literal;
 }

@@ -1,13 +1,14 @@
 #include "connectors/jdbc/jdbc_committer.h"
 
-#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
 #include <atomic>
 #include <future>
 
-#include "connectors/format_chunk_decoder.h"
+#include "common/bytes.h"
+#include "connectors/jdbc/row_writer.h"
+#include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
 
 namespace lockstep {
@@ -18,75 +19,6 @@ namespace {
 constexpr size_t kRoundSize = size_t{8} << 20;
 constexpr size_t kMinPartSize = size_t{256} << 10;
 constexpr size_t kMaxPartCount = 8;
-
-// Writes rows to the sink's table in the connection's open transaction.
-class RowWriter {
- public:
-  RowWriter(MarkerTable& markers, const std::vector<int>& key_columns) : connection_(markers.connection()) {
-    const PostgresTable& table = markers.sink_table();
-    std::vector<std::string> names;
-    std::vector<std::string> key_names;
-    std::vector<std::string> assignments;
-    for (int index = 0; index < std::ssize(table.columns); ++index) {
-      const std::string& name = names.emplace_back(table.columns[index].name);
-      if (std::ranges::count(key_columns, index) != 0) {
-        key_names.push_back(name);
-      } else {
-        assignments.push_back(fmt::format("{0} = EXCLUDED.{0}", name));
-      }
-    }
-    table_name_ = table.qualified_name;
-    column_list_ = fmt::format("{}", fmt::join(names, ", "));
-    if (key_names.empty()) return;
-    index_check_statement_ = fmt::format("EXPLAIN INSERT INTO {} DEFAULT VALUES ON CONFLICT ({}) DO NOTHING",
-                                         table.qualified_name, fmt::join(key_names, ", "));
-    // One statement must not update a row twice, so it takes the last row of each key.
-    upsert_statement_ = fmt::format(
-        "INSERT INTO {0} ({1}) SELECT DISTINCT ON ({2}) {1} FROM {3} ORDER BY {2}, _lockstep_row_number DESC "
-        "ON CONFLICT ({2}) DO {4} {5}",
-        table.qualified_name, fmt::join(names, ", "), fmt::join(key_names, ", "), kStagingTable,
-        assignments.empty() ? "NOTHING" : "UPDATE SET", fmt::join(assignments, ", "));
-  }
-
-  void WriteRows(std::string_view lines) {
-    if (upsert_statement_.empty()) return CopyRows(table_name_, lines);
-    connection_.ExecuteStatement(
-        fmt::format("CREATE TEMPORARY TABLE {} ON COMMIT DROP AS SELECT {} FROM {} WITH NO DATA", kStagingTable,
-                    column_list_, table_name_));
-    connection_.ExecuteStatement(fmt::format(
-        "ALTER TABLE {} ADD _lockstep_row_number bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000)", kStagingTable));
-    CopyRows(kStagingTable, lines);
-    connection_.ExecuteStatement(upsert_statement_);
-  }
-
-  // Returns false, without an effect, if the server rejects a row, as it does one whose key exists.
-  bool TryAppendRows(std::string_view lines) {
-    // COPY equals an upsert only with a unique index on the key. This fails without one, and locks the table against
-    // its removal until the transaction ends.
-    connection_.ExecuteStatement(index_check_statement_);
-    connection_.ExecuteStatement("SAVEPOINT before_append");
-    try {
-      CopyRows(table_name_, lines);
-      return true;
-    } catch (const JobError&) {
-      connection_.ExecuteStatement("ROLLBACK TO before_append");
-      return false;
-    }
-  }
-
- private:
-  static constexpr const char* kStagingTable = "pg_temp._lockstep_rows";
-
-  void CopyRows(std::string_view table_name, std::string_view lines) {
-    connection_.CopyIn(fmt::format("COPY {} ({}) FROM STDIN", table_name, column_list_), lines);
-  }
-
-  PostgresConnection& connection_;
-  std::string table_name_;
-  std::string column_list_;
-  std::string upsert_statement_;  // This and the next are empty without a primary key.
-  std::string index_check_statement_;
-};
 
 // The rows of one partition key stay in one part, in their order.
 std::vector<std::string> SplitIntoParts(std::vector<std::string> segments, size_t byte_count, bool has_partition_keys) {
@@ -116,29 +48,6 @@ void CheckHistory(const JdbcSinkOptions& sink, const MarkerRow& row, const auto&
   throw MakeDivergedHistoryError(sink.description, row.last_checkpoint);
 }
 
-// The table would hold other values than the query's, so `verify` could not tell them from wrong ones.
-void CheckColumnPrecision(const JdbcSinkOptions& sink, const PostgresTable& table) {
-  const auto column = std::ranges::find_if(table.columns, &PostgresColumn::rounds_values);
-  if (column == table.columns.end()) return;
-  const Field& field = sink.columns[column - table.columns.begin()];
-  throw JobError(
-      "column '{}' of {} has the type {}, which would round values of the declared type {}; give both the same number "
-      "of fraction digits",
-      field.name, sink.description, column->type_text, field.type.ToString());
-}
-
-// A crash of the server empties such a table, while the marker table still says that it has the rows.
-void CheckTableIsLogged(const JdbcSinkOptions& sink, MarkerTable& markers) {
-  const std::vector<PostgresRow> names = markers.connection().ExecuteStatement(
-      "SELECT oid::regclass FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r' "
-      "AND oid IN (SELECT $1::regclass UNION SELECT relid FROM pg_partition_tree($1::regclass))",
-      {markers.sink_table().qualified_name});
-  if (names.empty()) return;
-  throw JobError(
-      "{0} would lose its rows in a crash of the server, because {1} is UNLOGGED; run ALTER TABLE {1} SET LOGGED",
-      sink.description, names[0][0]);
-}
-
 class JdbcPublisher final : public SinkPublisher {
  public:
   JdbcPublisher(std::shared_ptr<const JdbcSinkOptions> sink, PublisherOptions options)
@@ -146,7 +55,7 @@ class JdbcPublisher final : public SinkPublisher {
 
   void Publish(const OutputUnit& unit) override {
     if (unit.segment_loaders.empty()) return;
-    RecordCheckpoint(unit.checkpoint_id);
+    const uint64_t destination_id = RecordCheckpoint(unit.checkpoint_id);
     int part_index = 0;
     std::vector<std::future<void>> previous_writes;
     const auto finish_previous_writes = [&] {
@@ -166,30 +75,61 @@ class JdbcPublisher final : public SinkPublisher {
       std::vector<std::future<void>> writes;
       writes.reserve(parts.size());
       for (std::string& part : parts) {
-        writes.push_back(std::async(
-            policy, [&, index = part_index++, lines = std::move(part)] { PublishPart(unit, index, lines); }));
+        writes.push_back(std::async(policy, [&, index = part_index++, lines = std::move(part)] {
+          PublishPart(destination_id, unit, index, lines);
+        }));
       }
       finish_previous_writes();
       previous_writes = std::move(writes);
     }
     finish_previous_writes();
+    last_unit_ = {destination_id, sink_->table_id, options_.shard_index, unit.checkpoint_id, part_index};
+    std::erase_if(options_.published_units, [&](const PublishedUnit& other) {
+      return other.table_index == sink_->table_id && other.shard_index == options_.shard_index &&
+             other.checkpoint_id <= unit.checkpoint_id;
+    });
+    options_.published_units.push_back(*last_unit_);
   }
 
+  std::optional<PublishedUnit> GetLastUnit() const override { return last_unit_; }
+
  private:
-  void PublishPart(const OutputUnit& unit, int part_index, std::string_view lines) {
+  void PublishPart(uint64_t destination_id, const OutputUnit& unit, int part_index, std::string_view lines) {
     MarkerTable markers(*sink_, options_.stop_token);
-    CheckColumnPrecision(*sink_, markers.sink_table());
-    if (!markers.BeginPart(options_, unit, part_index)) return;
-    RowWriter writer(markers, sink_->key_columns);
-    if (!expects_new_keys_ || !writer.TryAppendRows(lines)) {
-      expects_new_keys_ = false;
-      writer.WriteRows(lines);
+    const std::optional<PostgresTable> table = markers.BeginPart(options_, destination_id, unit, part_index);
+    if (!table) return;
+    std::string kept_lines;
+    std::vector<std::string_view> skipped_lines;
+    if (!sink_->skipped_rows.IsEmpty()) {
+      ForEachStagedLine(lines, [&](std::string_view line) {
+        sink_->skipped_rows.ContainsRow(line) ? skipped_lines.push_back(line) : kept_lines.append(line).push_back('\n');
+      });
+      lines = kept_lines;
     }
+    WriteRows(markers.connection(), *table, lines);
+    markers.RecordSkippedRows(destination_id, unit.checkpoint_id, skipped_lines);
+    markers.CheckTablesAreDurable(/*includes_partitions=*/false);
     markers.connection().ExecuteStatement("COMMIT");
   }
 
-  // Of two copies of a job that have diverged, only the first to record a checkpoint publishes rows.
-  void RecordCheckpoint(uint64_t checkpoint_id) const {
+  void WriteRows(PostgresConnection& connection, const PostgresTable& table, std::string_view lines) {
+    RowWriter writer(connection, table, sink_->key_columns);
+    try {
+      if (expects_new_keys_ && writer.TryAppendRows(lines)) return;
+      expects_new_keys_ = false;
+      writer.WriteRows(lines);
+    } catch (const JobError& error) {
+      connection.ExecuteStatement("ROLLBACK AND CHAIN");
+      const std::optional<std::string_view> row = writer.FindRejectedRow(lines);
+      if (!row) throw;
+      throw JobError("{} {}", error.what(), sink_->skipped_rows.DescribeRemedy(*row));
+    }
+  }
+
+  // Of two copies of a job that have diverged, only the first to record a checkpoint publishes rows. Returns the
+  // destination's id.
+  uint64_t RecordCheckpoint(uint64_t checkpoint_id) const {
+    uint64_t destination_id = 0;
     MarkerTable(*sink_, options_.stop_token).UpdateRow(options_.job_id, [&](MarkerRow& row) {
       if (options_.destination_id.value_or(row.destination_id) != row.destination_id) {
         throw JobError(
@@ -198,14 +138,17 @@ class JdbcPublisher final : public SinkPublisher {
             options_.shard_index, sink_->description);
       }
       CheckHistory(*sink_, row, options_);
+      destination_id = row.destination_id;
       if (row.last_checkpoint.checkpoint_id >= checkpoint_id) return false;
       row.last_checkpoint = options_.history.IdentifyCheckpoint(checkpoint_id);
       return true;
     });
+    return destination_id;
   }
 
   const std::shared_ptr<const JdbcSinkOptions> sink_;
-  const PublisherOptions options_;
+  PublisherOptions options_;  // Its `published_units` include `last_unit_`.
+  std::optional<PublishedUnit> last_unit_;
   // The keys of a new window are rarely in the table, and COPY costs the server far less than an upsert.
   std::atomic<bool> expects_new_keys_ = !sink_->key_columns.empty();
 };
@@ -216,19 +159,19 @@ class JdbcCommitter final : public SinkCommitter {
 
   ClaimedDestination Claim(const SinkClaim& claim) const override {
     MarkerTable markers(*options_);
-    CheckColumnPrecision(*options_, markers.sink_table());
-    CheckTableIsLogged(*options_, markers);
-    if (claim.is_new) {
-      // Writing no rows finds a missing privilege or unique index before the job has output.
-      markers.connection().ExecuteStatement("BEGIN");
-      RowWriter(markers, options_->key_columns).WriteRows("");
-      markers.connection().ExecuteStatement("ROLLBACK");
-      markers.CreateRow(claim.job_id, claim.proposed_id);
-    }
+    // Each write repeats these checks under the table's lock. Writing no rows also finds a missing privilege or unique
+    // index, and the tables behind a view, before the job has output.
+    const PostgresTable table = markers.DescribeSinkTable();
+    markers.connection().ExecuteStatement("BEGIN");
+    if (claim.is_new) RowWriter(markers.connection(), table, options_->key_columns).WriteRows("");
+    markers.CheckTablesAreDurable(/*includes_partitions=*/true);
+    markers.connection().ExecuteStatement("ROLLBACK");
+    if (claim.is_new) markers.CreateRow(claim.job_id, claim.proposed_id);
     const MarkerRow row = markers.ReadOwnRow(claim.job_id);
     if (!claim.history.ContainsCheckpoint(row.last_checkpoint)) {
       throw MakeDivergedHistoryError(options_->description, row.last_checkpoint);
     }
+    markers.CheckUnitsExist(row, claim.published_units);
     return {.id = row.destination_id,
             .has_rows = row.last_checkpoint.checkpoint_id > 0,
             .markers = {row.ParseMarker()},
@@ -236,11 +179,12 @@ class JdbcCommitter final : public SinkCommitter {
   }
 
   void ValidateStaged(std::string_view staged_bytes) const override {
-    const size_t offset = staged_bytes.find('\0');
-    if (offset == std::string_view::npos) return;
-    staged_bytes.remove_prefix(staged_bytes.rfind('\n', offset) + 1);
-    throw JobError("{} cannot store a string with the character U+0000; remove it in the query. The row is: {}",
-                   options_->description, QuotePayload(staged_bytes.substr(0, staged_bytes.find('\n'))));
+    if (staged_bytes.find('\0') == std::string_view::npos) return;
+    ForEachStagedLine(staged_bytes, [&](std::string_view line) {
+      if (line.find('\0') == std::string_view::npos || options_->skipped_rows.ContainsRow(line)) return;
+      throw JobError("{} cannot store a string with the character U+0000; remove it in the query. {}",
+                     options_->description, options_->skipped_rows.DescribeRemedy(line));
+    });
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
@@ -248,19 +192,24 @@ class JdbcCommitter final : public SinkCommitter {
   }
 
   bool FinalizeOutput(const PublishedOutput& output) const override {
-    MarkerTable(*options_).UpdateRow(output.job_id, [&](MarkerRow& row) {
+    MarkerTable markers(*options_);
+    markers.UpdateRow(output.job_id, [&](MarkerRow& row) {
+      if (!output.history.ContainsCheckpoint(row.last_checkpoint)) return false;
+      markers.CheckUnitsExist(row, output.published_units);
       const uint64_t checkpoint_id = std::min(output.checkpoint_id, row.last_checkpoint.checkpoint_id);
-      return output.history.ContainsCheckpoint(row.last_checkpoint) &&
-             std::exchange(row.published_checkpoint_id, checkpoint_id) < checkpoint_id;
+      return std::exchange(row.published_checkpoint_id, checkpoint_id) < checkpoint_id;
     });
     return true;
   }
 
   void PublishCompleteness(const CompletenessMarker& marker) const override {
-    MarkerTable(*options_).UpdateRow(marker.job_id, [&](MarkerRow& row) {
+    MarkerTable markers(*options_);
+    markers.UpdateRow(marker.job_id, [&](MarkerRow& row) {
       const std::optional<nlohmann::json> object = EncodeNextMarker(marker, row.ParseMarker());
-      if (!object) return false;
+      // An earlier call may have raised the marker without a confirmation, for which an unchanged row waits too.
+      if (!object) return true;
       CheckHistory(*options_, row, marker);
+      markers.CheckUnitsExist(row, marker.published_units);
       row.marker_json = object->dump();
       return true;
     });

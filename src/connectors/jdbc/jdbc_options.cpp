@@ -1,7 +1,8 @@
 #include "connectors/jdbc/jdbc_options.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
 #include <re2/re2.h>
@@ -32,6 +33,9 @@ const std::set<std::string> kIgnoredParameters = {"binaryTransfer", "connectTime
                                                   "loginTimeout",   "prepareThreshold", "reWriteBatchedInserts",
                                                   "stringtype",     "tcpKeepAlive"};
 
+// libpq takes an empty value for its default, which permits a session without that protection.
+const std::set<std::string> kProtectionParameters = {"channelBinding", "gssEncMode", "sslmode"};
+
 std::string DecodeUrlText(std::string text) {
   std::ranges::replace(text, '+', ' ');
   const std::unique_ptr<char, decltype(&curl_free)> decoded(curl_easy_unescape(nullptr, text.c_str(), 0, nullptr),
@@ -41,23 +45,22 @@ std::string DecodeUrlText(std::string text) {
 
 void ApplyServerList(OptionReader& options, const std::string& servers, PostgresEndpoint& endpoint) {
   static const RE2 kServer(R"((?:\[([^\]]+)\]|([\w.-]+))(?::(\d+))?)");
-  std::vector<std::string> hosts;
-  std::vector<std::string> ports;
   for (const auto server : absl::StrSplit(servers, ',')) {
     std::string address;
     std::string name;
-    if (!RE2::FullMatch(std::string(server), kServer, &address, &name, &ports.emplace_back())) {
+    std::string port;
+    if (!RE2::FullMatch(std::string(server), kServer, &address, &name, &port)) {
       options.RefuseOption("url", "a server must be HOST or HOST:PORT; give credentials as 'username' and 'password'");
     }
-    hosts.push_back(address + name);
-    if (ports.back().empty()) ports.back() = "5432";
+    endpoint.servers.push_back({address + name, port.empty() ? "5432" : port});
   }
-  endpoint.parameters["host"] = absl::StrJoin(hosts, ",");
-  endpoint.parameters["port"] = absl::StrJoin(ports, ",");
-  if (hosts.size() > 1) endpoint.parameters["target_session_attrs"] = "read-write";
+  if (endpoint.servers.size() > 1) endpoint.parameters["target_session_attrs"] = "read-write";
 }
 
 void ApplyUrlParameter(OptionReader& options, const std::string& name, std::string value, PostgresEndpoint& endpoint) {
+  if (kProtectionParameters.contains(name) && value.empty()) {
+    options.RefuseOption("url", fmt::format("its parameter '{}' is empty", name));
+  }
   if (kKeywords.contains(name)) {
     endpoint.parameters[kKeywords.at(name)] = value;
   } else if (name == "ssl") {
@@ -72,8 +75,24 @@ void ApplyUrlParameter(OptionReader& options, const std::string& name, std::stri
     if (!absl::SimpleAtoi(value, &seconds)) options.RefuseOption("url", "socketTimeout must be a number of seconds");
     endpoint.response_timeout = std::chrono::seconds(seconds);
   } else if (!kIgnoredParameters.contains(name) && (name != "targetServerType" || value != "primary")) {
-    options.RefuseOption("url", fmt::format("its parameter '{}' is not supported", name));
+    // The name can be a mistyped password, or the rest of one that has an '&'.
+    const bool is_printable = !absl::StrContains(absl::AsciiStrToLower(options.GetRequiredString("url")), "password");
+    options.RefuseOption("url", is_printable
+                                    ? fmt::format("its parameter '{}' is not supported", name)
+                                    : "one of its parameters is not supported; write '&' in a password as %26");
   }
+}
+
+// After a wrong separator, the next parameter is part of `text`. It would have no effect, and the server's messages
+// would repeat its value.
+void CheckSeparators(OptionReader& options, const std::string& name, const std::string& text) {
+  static const RE2 kParameter("=|(?i:[?&;]password)");
+  static const RE2 kParameterAmongOptions("(?i:password|ssl(?:mode)?=)");
+  if (name.ends_with("password") || !RE2::PartialMatch(text, name == "options" ? kParameterAmongOptions : kParameter))
+    return;
+  options.RefuseOption("url",
+                       "write '?' before its first parameter, '&' before each further one, and '=' in a name or a "
+                       "value as %3D");
 }
 
 void ReadUrl(OptionReader& options, JdbcOptions& jdbc) {
@@ -84,6 +103,7 @@ void ReadUrl(OptionReader& options, JdbcOptions& jdbc) {
   if (!RE2::FullMatch(options.GetRequiredString("url"), kUrl, &servers, &database, &query)) {
     options.RefuseOption("url", "only PostgreSQL is supported, as jdbc:postgresql://HOST:PORT/DATABASE");
   }
+  CheckSeparators(options, "database", database);
   if (servers.empty()) servers = "localhost";
   jdbc.database_url = fmt::format("postgresql://{}/{}", servers, database);
   jdbc.endpoint.parameters = {{"application_name", "lockstep"},    {"client_encoding", "UTF8"},
@@ -92,6 +112,7 @@ void ReadUrl(OptionReader& options, JdbcOptions& jdbc) {
   ApplyServerList(options, servers, jdbc.endpoint);
   for (const auto parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> entry = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    CheckSeparators(options, entry.first, entry.second);
     ApplyUrlParameter(options, entry.first, DecodeUrlText(entry.second), jdbc.endpoint);
   }
 }
@@ -110,7 +131,8 @@ JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role) {
       CreateSecretReloader(table, [](OptionReader& current) { return ReadJdbcOptions(current, "").endpoint; });
   options.GetChoice("driver", {"org.postgresql.Driver"});
   options.GetDurationMs("connection.max-retry-timeout", 0);
-  options.GetChoice("filter.handling.policy", {"always", "never"});
+  jdbc.pushes_filters =
+      options.GetChoice("filter.handling.policy", {"always", "never"}) == "always" && !table.watermark;
   options.GetPrefixed("lookup.");
   if (!table.metadata_columns.empty()) {
     throw PlanError(table.location, "table '{}' has the metadata column '{}', but the connector 'jdbc' has no metadata",

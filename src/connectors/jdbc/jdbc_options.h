@@ -17,6 +17,7 @@ struct JdbcOptions {
   std::string description;   // For messages: that name and the declared one.
   Schema columns;
   std::vector<int> key_columns;  // Of the PRIMARY KEY.
+  bool pushes_filters = true;    // Flink lets the server evaluate conditions.
 };
 
 // `role` is "source" or "sink". Throws PlanError. Performs no I/O.

@@ -12,12 +12,6 @@
 namespace lockstep {
 namespace {
 
-std::string ExtractPrimaryKey(const std::vector<int>& key_columns, std::string_view line) {
-  std::string key;
-  for (const int column_index : key_columns) key.append(GetCopyField(line, column_index)).push_back('\t');
-  return key;
-}
-
 // Gives each primary key one writer, so that its rows arrive in order and no two writers wait for each other's locks.
 class PrimaryKeyPartitioner final : public SinkPartitioner {
  public:
@@ -49,6 +43,9 @@ JdbcSinkOptions ReadSinkOptions(OptionReader& options) {
     options.RefuseOption("sink.marker-table",
                          "it must be a name of up to 57 lower-case letters, digits and underscores");
   }
+  sink.skipped_checkpoint_id = std::max<int64_t>(options.GetInteger(kSkipLostOutputKey, 0), 0);
+  sink.declared_name = options.table().name;
+  sink.skipped_rows = SkippedRows(options, sink.key_columns);
   // Each checkpoint is one flush, and is retried until it succeeds.
   options.GetInteger("sink.buffer-flush.max-rows", 0);
   options.GetDurationMs("sink.buffer-flush.interval", 0);

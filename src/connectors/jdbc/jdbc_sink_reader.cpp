@@ -41,25 +41,35 @@ class JdbcSinkReader final : public SinkReader {
 
   void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
     RowNormalizer normalizer(options_->columns);
-    ForEachStagedLine(staged_bytes, [&](std::string_view line) { consume(normalizer.NormalizeRow(line)); });
+    ForEachStagedLine(staged_bytes, [&](std::string_view line) {
+      if (!options_->skipped_rows.ContainsRow(line)) consume(normalizer.NormalizeRow(line));
+    });
   }
 
   void ReadCommitted(const PayloadConsumer& consume) const override {
     RowNormalizer normalizer(options_->columns);
     PostgresConnection connection(options_->endpoint, options_->description);
     connection.CopyOut(
-        fmt::format("COPY ({}) TO STDOUT", DescribePostgresTable(connection, *options_).FormatSelect()),
+        fmt::format("COPY ({}) TO STDOUT", BeginTableRead(connection, *options_).FormatSelect()),
         [&](std::string_view line) { consume(normalizer.NormalizeRow(line.substr(0, line.size() - 1))); });
+    connection.ExecuteStatement("ROLLBACK");
   }
 
   std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
-    const std::optional<MarkerRow> row = MarkerTable(*options_).FindRow();
+    MarkerTable markers(*options_);
+    markers.DescribeSinkTable();  // A live edit must be refused if the table lacks its columns.
+    const std::optional<MarkerRow> row = markers.FindRow();
     if (!row || row->job_id != job_id) throw MakeUnclaimedOutputError(options_->description, job_id);
     return row->ParseMarker().watermarks.output_watermark;
   }
 
   SinkProgress ReadProgress(const std::string& job_id) const override {
     return {.checkpoint_id = MarkerTable(*options_).ReadOwnRow(job_id).published_checkpoint_id};
+  }
+
+  std::vector<SkippedOutputRow> ListSkippedRows(const std::string& job_id) const override {
+    if (options_->skipped_rows.IsEmpty()) return {};  // The server need not be reachable.
+    return MarkerTable(*options_).ListSkippedRows(job_id);
   }
 
   std::optional<uint64_t> ReadDestinationId() const override {

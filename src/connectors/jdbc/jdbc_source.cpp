@@ -4,7 +4,7 @@
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/jdbc/copy_format.h"
 #include "connectors/jdbc/jdbc_connector.h"
-#include "connectors/jdbc/postgres_table.h"
+#include "connectors/jdbc/server_comparisons.h"
 #include "connectors/table_snapshot.h"
 
 namespace lockstep {
@@ -12,11 +12,51 @@ namespace {
 
 constexpr const char* kPartitionName = "snapshot";
 
+uint32_t ComputeRowHash(const Record& record) {
+  return static_cast<uint32_t>(XXH3_64bits(record.payload.data(), record.payload.size()));
+}
+
+const Record* FindRecord(const RecordChunk& chunk, int64_t offset) {
+  const auto record = std::ranges::lower_bound(chunk.records, offset, {}, &Record::offset);
+  return record != chunk.records.end() && record->offset == offset ? &*record : nullptr;
+}
+
+std::vector<SkipEntry> ReadSnapshotSkips(OptionReader& options) {
+  std::vector<SkipEntry> entries = ReadSkipEntries(options);
+  for (const SkipEntry& entry : entries) {
+    if (entry.content_hash && entry.first_offset != entry.last_offset)
+      options.RefuseOption(RecordSkips::kOptionKey, "an entry with a content hash after '@' must have one offset");
+  }
+  return entries;
+}
+
 class JdbcChunkDecoder final : public FormatChunkDecoder {
  public:
-  using FormatChunkDecoder::FormatChunkDecoder;
+  JdbcChunkDecoder(TablePtr table, const Format& format, std::vector<SkipEntry> skips,
+                   const std::vector<FieldPath>& fields, const DecodeOptions& decode_options)
+      : FormatChunkDecoder(std::move(table), format, RecordSkips(skips), fields, decode_options),
+        skip_entries_(std::move(skips)) {}
+
+  // Another copy of the table, as that of a new job, can have any row at an entry's offset.
+  DecodedRows Decode(const RecordChunk& chunk) override {
+    for (const SkipEntry& entry : skip_entries_) {
+      const Record* record = FindRecord(chunk, entry.first_offset);
+      if (!entry.content_hash || record == nullptr || *entry.content_hash == ComputeRowHash(*record)) continue;
+      throw JobError(
+          "the entry '{}' of '{}' of table '{}' names another row in this copy of the table; remove the entry. The row "
+          "is: {}",
+          entry.FormatForSql(), RecordSkips::kOptionKey, table().name, QuotePayload(record->payload));
+    }
+    return FormatChunkDecoder::Decode(chunk);
+  }
 
  private:
+  SkipEntry MakeSkipEntry(const RecordChunk& chunk, int64_t offset) const override {
+    const Record* record = FindRecord(chunk, offset);
+    LOCKSTEP_CHECK(record != nullptr, "the chunk has no record with offset {}", offset);
+    return {kPartitionName, offset, offset, ComputeRowHash(*record)};
+  }
+
   std::string GetPartitionName(const RecordChunk& /*chunk*/) const override { return kPartitionName; }
 
   std::string DescribeRecord(const RecordChunk& /*chunk*/, int64_t /*offset*/) const override {
@@ -27,6 +67,8 @@ class JdbcChunkDecoder final : public FormatChunkDecoder {
                     std::span<const uint32_t> /*record_indexes*/, Column& /*column*/) const override {
     throw InternalError("table '{}' has the metadata column '{}'", table().name, metadata.name);
   }
+
+  const std::vector<SkipEntry> skip_entries_;
 };
 
 // Flink reads no row outside the bounds of its partitions.
@@ -65,7 +107,8 @@ class JdbcSource final : public Source {
         options_(ReadJdbcOptions(context.options, "source")),
         scan_condition_(ReadScanCondition(context.options)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kInherited)),
-        skips_(RecordSkips::ReadOption(context.options)),
+        skips_(ReadSnapshotSkips(context.options)),
+        filters_(context.filters),
         snapshot_store_(context.snapshot_store) {
     if (watermark_options_.order == ScanOrder::kAppend) {
       context.options.RefuseOption("scan.order", "the rows of a database table have no append time");
@@ -78,9 +121,14 @@ class JdbcSource final : public Source {
   bool HasDeterministicOutliers() const override { return true; }
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
 
+  // An entry's offset refers to the copy in which the job has failed. Without one, the user may have corrected the
+  // table.
+  bool KeepsFirstListing() const override { return !skips_.empty(); }
+
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
     if (known.empty()) return {{kPartitionName, TakeSnapshot()}};
     CheckLayout(known.front());
+    if (options_.pushes_filters) CheckFilters(options_, filters_, GetSnapshotAnnotation(known.front().descriptor));
     return known;
   }
 
@@ -117,7 +165,10 @@ class JdbcSource final : public Source {
 
   std::string TakeSnapshot() const {
     PostgresConnection connection(options_.endpoint, options_.description);
-    const PostgresTable table = DescribePostgresTable(connection, options_);
+    const PostgresTable table = BeginTableRead(connection, options_);
+    std::string comparisons;
+    if (options_.pushes_filters) comparisons = ClassifyComparisons(connection, options_, table, scan_condition_);
+    CheckFilters(options_, filters_, comparisons);
     TableSnapshotWriter writer(*snapshot_store_->GetStore(), snapshot_store_->GetKeyPrefix(),
                                ComputeLayoutHash(options_.columns));
     const std::string statement =
@@ -128,14 +179,16 @@ class JdbcSource final : public Source {
       }
       writer.AppendLine(line);
     });
-    return std::move(writer).FinishSnapshot();
+    connection.ExecuteStatement("ROLLBACK");
+    return std::move(writer).FinishSnapshot(comparisons);
   }
 
   const TablePtr table_;
   const JdbcOptions options_;
   const std::string scan_condition_;
   const WatermarkOptions watermark_options_;
-  const RecordSkips skips_;
+  const std::vector<SkipEntry> skips_;
+  const std::vector<ExpressionPtr> filters_;
   const std::shared_ptr<SnapshotStore> snapshot_store_;
 };
 

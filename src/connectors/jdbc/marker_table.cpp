@@ -3,6 +3,9 @@
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+
+#include "connectors/format_chunk_decoder.h"
 #include "connectors/sink_errors.h"
 
 namespace lockstep {
@@ -12,21 +15,57 @@ PublishedMarker MarkerRow::ParseMarker() const { return DecodeMarker(nlohmann::j
 MarkerTable::MarkerTable(const JdbcSinkOptions& options, std::stop_token stop_token)
     : options_(options),
       connection_(options.endpoint, options.description, std::move(stop_token)),
-      sink_table_(DescribePostgresTable(connection_, options)),
+      sink_table_(ResolvePostgresTable(connection_, options)),
       marker_table_name_(sink_table_.schema_name + '.' + options.marker_table_name),
-      unit_table_name_(marker_table_name_ + "_units") {}
+      unit_table_name_(marker_table_name_ + "_units"),
+      skip_table_name_(marker_table_name_ + "_skips") {}
 
-bool MarkerTable::HasUnitTable() {
-  return !connection_.ExecuteStatement("SELECT to_regclass($1)", {unit_table_name_})[0][0].empty();
+PostgresTable MarkerTable::DescribeSinkTable() {
+  PostgresTable table = DescribePostgresTable(connection_, options_, sink_table_);
+  // The table would hold other values than the query's, so `verify` could not tell them from wrong ones.
+  const auto column = std::ranges::find_if(table.columns, &PostgresColumn::rounds_values);
+  if (column == table.columns.end()) return table;
+  const Field& field = options_.columns[column - table.columns.begin()];
+  throw JobError(
+      "column '{}' of {} has the type {}, which would round values of the declared type {}; give both the same number "
+      "of fraction digits",
+      field.name, options_.description, column->type_text, field.type.ToString());
+}
+
+// The transaction's locks show where views, rules, triggers and partitioning have put its rows.
+void MarkerTable::CheckTablesAreDurable(bool includes_partitions) {
+  const std::vector<PostgresRow> tables = connection_.ExecuteStatement(
+      "SELECT oid::regclass, relkind FROM pg_class WHERE (relkind = 'f' OR relkind = 'r' AND relpersistence = 'u') "
+      "AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' "
+      "UNION ALL SELECT relid FROM pg_partition_tree(nullif($1, '')::regclass)))",
+      {includes_partitions ? sink_table_.qualified_name : ""});
+  if (tables.empty()) return;
+  if (tables[0][1] == "f") {
+    throw JobError(
+        "{} could lose or repeat rows, because the foreign table {} does not commit together with {}; give the sink "
+        "the 'url' and 'table-name' of the remote table",
+        options_.description, tables[0][0], unit_table_name_);
+  }
+  throw JobError(
+      "{0} would lose its rows in a crash of the server, because {1} is UNLOGGED; run ALTER TABLE {1} SET LOGGED",
+      options_.description, tables[0][0]);
+}
+
+bool MarkerTable::HasTable(const std::string& qualified_name) {
+  return !connection_.ExecuteStatement("SELECT to_regclass($1)", {qualified_name})[0][0].empty();
+}
+
+// Without the lock, one of two concurrent CREATE TABLE IF NOT EXISTS statements fails.
+void MarkerTable::LockTableCreation() {
+  connection_.ExecuteStatement("SET LOCAL idle_in_transaction_session_timeout = '10s'");
+  connection_.ExecuteStatement("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", {marker_table_name_});
 }
 
 // A regclass follows a table through a rename, a dump and an upgrade, but does not match a new table with its name.
 void MarkerTable::CreateRow(const std::string& job_id, uint64_t destination_id) {
-  if (!HasUnitTable()) {
-    // Without the lock, one of two concurrent CREATE TABLE IF NOT EXISTS statements fails.
+  if (!HasTable(unit_table_name_)) {
     connection_.ExecuteStatement("BEGIN");
-    connection_.ExecuteStatement("SET LOCAL idle_in_transaction_session_timeout = '10s'");
-    connection_.ExecuteStatement("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", {marker_table_name_});
+    LockTableCreation();
     connection_.ExecuteStatement(
         fmt::format("CREATE TABLE IF NOT EXISTS {} (sink_table regclass PRIMARY KEY, job_id text NOT NULL, "
                     "destination_id numeric NOT NULL, version bigint NOT NULL DEFAULT 0, "
@@ -41,15 +80,16 @@ void MarkerTable::CreateRow(const std::string& job_id, uint64_t destination_id) 
                     unit_table_name_));
     connection_.ExecuteStatement("COMMIT");
   }
+  // The update makes a repeated call wait for the synchronous standbys, as in BeginPart.
   connection_.ExecuteStatement(
-      fmt::format("INSERT INTO {} (sink_table, job_id, destination_id, marker) VALUES ($1, $2, $3, $4) "
-                  "ON CONFLICT DO NOTHING",
+      fmt::format("INSERT INTO {} AS stored (sink_table, job_id, destination_id, marker) VALUES ($1, $2, $3, $4) "
+                  "ON CONFLICT (sink_table) DO UPDATE SET version = stored.version WHERE stored.job_id = $2",
                   marker_table_name_),
       {sink_table_.qualified_name, job_id, std::to_string(destination_id), EncodeInitialMarker(job_id).dump()});
 }
 
 std::optional<MarkerRow> MarkerTable::FindRow() {
-  if (!HasUnitTable()) return std::nullopt;
+  if (!HasTable(unit_table_name_)) return std::nullopt;
   const std::vector<PostgresRow> rows = connection_.ExecuteStatement(
       fmt::format("SELECT job_id, destination_id, version, last_checkpoint_id, last_branch_id, "
                   "published_checkpoint_id, marker FROM {} WHERE sink_table = $1::regclass",
@@ -103,6 +143,35 @@ void MarkerTable::UpdateRow(const std::string& job_id, const std::function<bool(
   }
 }
 
+void MarkerTable::CheckUnitsExist(const MarkerRow& row, const std::vector<PublishedUnit>& units) {
+  const uint64_t covered_checkpoint_id = std::max(row.published_checkpoint_id, options_.skipped_checkpoint_id);
+  std::vector<std::string> entries;
+  for (const PublishedUnit& unit : units) {
+    if (unit.destination_id != row.destination_id || unit.checkpoint_id <= covered_checkpoint_id) continue;
+    entries.push_back(
+        fmt::format("({}, {}, {}, {})", unit.checkpoint_id, unit.shard_index, unit.table_index, unit.part_count));
+  }
+  if (entries.empty()) return;
+  // The leader may have deleted the entries since `row` was read, so one snapshot must have both tables.
+  const PostgresRow result = connection_.ExecuteStatement(
+      fmt::format("SELECT max(checkpoint_id), pg_is_in_recovery() "
+                  "FROM (VALUES {}) expected (checkpoint_id, shard_index, table_id, part_count) "
+                  "WHERE checkpoint_id > (SELECT max(published_checkpoint_id) FROM {} WHERE destination_id = $1) "
+                  "AND part_count > (SELECT count(*) FROM {} WHERE (destination_id, checkpoint_id, shard_index, "
+                  "table_id) = ($1, expected.checkpoint_id, expected.shard_index, expected.table_id))",
+                  fmt::join(entries, ", "), marker_table_name_, unit_table_name_),
+      {std::to_string(row.destination_id)})[0];
+  if (result[0].empty()) return;
+  if (result[1] == "t") throw TransientError("{}: the server is a standby", options_.description);
+  throw JobError(
+      "{} has lost rows that the server had confirmed, as in a failover to an asynchronous standby or a restore of a "
+      "backup: it is complete up to checkpoint {}, but lacks output of checkpoint {}. Its marker does not pass them. "
+      "Recover the database and resume the job. To continue without those rows, which `lockstep verify` lists, give "
+      "the "
+      "table the option '{}' = '{}'",
+      options_.description, row.published_checkpoint_id, result[0], kSkipLostOutputKey, result[0]);
+}
+
 // The unit table's primary key alone excludes a second publisher. This lock only identifies the session to end, which
 // could otherwise block its successor for as long as its process is paused.
 void MarkerTable::LockUnit(const std::vector<std::string>& unit_key, const std::function<void()>& confirm_ownership) {
@@ -112,35 +181,79 @@ void MarkerTable::LockUnit(const std::vector<std::string>& unit_key, const std::
     return;
   }
   confirm_ownership();
+  // A default role of the user has no right to end the user's sessions.
+  connection_.ExecuteStatement("SAVEPOINT before_role_change");
+  connection_.ExecuteStatement("SET LOCAL ROLE NONE");
   connection_.ExecuteStatement(
       "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) "
-      "WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND usename = current_user AND datname = "
-      "current_database() "
+      "WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND usename = session_user "
+      "AND datname = current_database() "
       "AND ((classid::bigint << 32) | objid::bigint) = hashtextextended($1, 0)",
       lock_name);
+  connection_.ExecuteStatement("ROLLBACK TO before_role_change");
   connection_.ExecuteStatement("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", lock_name);
 }
 
-bool MarkerTable::BeginPart(const PublisherOptions& publisher, const OutputUnit& unit, int part_index) {
+std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publisher, uint64_t destination_id,
+                                                    const OutputUnit& unit, int part_index) {
   // A command outside a job publishes new rows under an old checkpoint id.
   const bool is_permanent = !publisher.destination_id;
-  const uint64_t destination_id =
-      is_permanent ? ReadOwnRow(publisher.job_id).destination_id : *publisher.destination_id;
   const std::vector<std::string> unit_key = {std::to_string(destination_id), std::to_string(unit.checkpoint_id),
                                              std::to_string(publisher.shard_index), std::to_string(options_.table_id),
                                              std::to_string(part_index)};
   connection_.ExecuteStatement("BEGIN");
+  // This comes first, because DDL that waits for a stale publisher would keep this session from the table's lock.
   LockUnit(unit_key, publisher.confirm_ownership);
+  LockPostgresTable(connection_, sink_table_, TableAccess::kWrite);
   const std::string statement =
       fmt::format("INSERT INTO {} VALUES ($1, $2, $3, $4, $5, {}) ON CONFLICT DO NOTHING RETURNING 1", unit_table_name_,
                   is_permanent);
+  const bool is_new_part = !connection_.ExecuteStatement(statement, unit_key).empty();
   // The MarkerRow is read after the insertion, so it covers any entry whose deletion has let that succeed.
-  if (!connection_.ExecuteStatement(statement, unit_key).empty() &&
-      (is_permanent || ReadOwnRow(publisher.job_id).published_checkpoint_id < unit.checkpoint_id)) {
-    return true;
+  const MarkerRow row = ReadOwnRow(publisher.job_id);
+  if (row.destination_id != destination_id) throw MakeMissingClaimError(options_.description);
+  CheckUnitsExist(row, publisher.published_units);
+  if (!is_permanent && row.published_checkpoint_id >= unit.checkpoint_id) {
+    connection_.ExecuteStatement("ROLLBACK");
+    return std::nullopt;
   }
-  connection_.ExecuteStatement("ROLLBACK");
-  return false;
+  if (is_new_part) return DescribeSinkTable();
+  // A commit becomes visible without a synchronous standby if its session ends while it waits. A later write is
+  // confirmed only once that standby has both.
+  connection_.ExecuteStatement(
+      fmt::format("UPDATE {} SET is_permanent = is_permanent WHERE (destination_id, checkpoint_id, shard_index, "
+                  "table_id, part_index) = ($1, $2, $3, $4, $5)",
+                  unit_table_name_),
+      unit_key);
+  connection_.ExecuteStatement("COMMIT");
+  return std::nullopt;
+}
+
+void MarkerTable::RecordSkippedRows(uint64_t destination_id, uint64_t checkpoint_id,
+                                    const std::vector<std::string_view>& lines) {
+  if (!lines.empty() && !HasTable(skip_table_name_)) {
+    LockTableCreation();
+    connection_.ExecuteStatement(
+        fmt::format("CREATE TABLE IF NOT EXISTS {} (destination_id numeric NOT NULL, checkpoint_id bigint NOT NULL, "
+                    "sink_name text NOT NULL, row_text text NOT NULL)",
+                    skip_table_name_));
+  }
+  for (const std::string_view line : lines) {
+    connection_.ExecuteStatement(
+        fmt::format("INSERT INTO {} VALUES ($1, $2, $3, $4)", skip_table_name_),
+        {std::to_string(destination_id), std::to_string(checkpoint_id), options_.declared_name, QuotePayload(line)});
+  }
+}
+
+std::vector<SkippedOutputRow> MarkerTable::ListSkippedRows(const std::string& job_id) {
+  std::vector<SkippedOutputRow> rows;
+  if (!HasTable(skip_table_name_)) return rows;
+  for (const PostgresRow& row : connection_.ExecuteStatement(
+           fmt::format("SELECT checkpoint_id, sink_name, row_text FROM {} WHERE destination_id = $1", skip_table_name_),
+           {std::to_string(ReadOwnRow(job_id).destination_id)})) {
+    rows.push_back({std::stoull(row[0]), row[1], "the row " + row[2]});
+  }
+  return rows;
 }
 
 }  // namespace lockstep

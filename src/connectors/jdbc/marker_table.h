@@ -2,15 +2,23 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "connectors/jdbc/postgres_table.h"
+#include "connectors/jdbc/skipped_rows.h"
 #include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
+
+inline constexpr char kSkipLostOutputKey[] = "sink.skip.lost-output";
 
 struct JdbcSinkOptions : JdbcOptions {
   std::string marker_table_name;  // It needs no quotes, and is in the schema of the sink's table.
   TableId table_id = 0;  // Tells apart the units of several declared tables that name one table of the database.
+  uint64_t skipped_checkpoint_id = 0;  // The user accepts the loss of the units up to it.
+  std::string declared_name;
+  SkippedRows skipped_rows;
 };
 
 // The row of one sink table in the marker table.
@@ -29,7 +37,9 @@ struct MarkerRow {
 // changes by compare-and-swap in one statement, so that a paused process holds no lock on it. The unit table lists
 // the published parts of OutputUnits.
 //
-// Invariant: the rows of a part are visible if and only if the unit table lists it or the MarkerRow covers it.
+// Invariants: the rows of a part are visible if and only if the unit table lists it or the MarkerRow covers it. A part
+// counts as published only after a commit that this process has seen confirmed. A session raises the MarkerRow, or
+// writes a part, only after CheckUnitsExist.
 //
 // Calls block and throw as those of PostgresConnection do. `options` must outlive the object. Not thread-safe.
 class MarkerTable {
@@ -37,7 +47,13 @@ class MarkerTable {
   explicit MarkerTable(const JdbcSinkOptions& options, std::stop_token stop_token = {});
 
   PostgresConnection& connection() { return connection_; }
-  const PostgresTable& sink_table() const { return sink_table_; }
+
+  // See DescribePostgresTable. Also throws JobError for a column that would round its values.
+  PostgresTable DescribeSinkTable();
+
+  // Throws JobError if a table that the open transaction has written could lose its rows while the unit table keeps
+  // their part. `includes_partitions` adds the sink table's other partitions.
+  void CheckTablesAreDurable(bool includes_partitions);
 
   // Creates both tables and the row, unless they exist.
   void CreateRow(const std::string& job_id, uint64_t destination_id);
@@ -50,19 +66,30 @@ class MarkerTable {
   // Calls `update` with the result of ReadOwnRow, and stores the row if it returns true. Repeats that after a race.
   void UpdateRow(const std::string& job_id, const std::function<bool(MarkerRow& row)>& update);
 
-  // Begins the transaction for the rows of a part of `unit`, and records the part in it. Returns false, without a
-  // transaction, if the part is published. It ends the session of a stale publisher that has begun the same part.
-  bool BeginPart(const PublisherOptions& publisher, const OutputUnit& unit, int part_index);
+  // Throws JobError if the database has lost one of those `units` that belong to the destination of `row`.
+  void CheckUnitsExist(const MarkerRow& row, const std::vector<PublishedUnit>& units);
+
+  // Begins the transaction for the rows of a part of `unit`, records the part in it, and returns the locked table.
+  // Returns nothing, without a transaction, if the part is published. It ends the session of a stale publisher that has
+  // begun the same part.
+  std::optional<PostgresTable> BeginPart(const PublisherOptions& publisher, uint64_t destination_id,
+                                         const OutputUnit& unit, int part_index);
+
+  // Lists rows that 'sink.skip.rows' has withheld in a third table, which it creates, in the transaction of their part.
+  void RecordSkippedRows(uint64_t destination_id, uint64_t checkpoint_id, const std::vector<std::string_view>& lines);
+  std::vector<SkippedOutputRow> ListSkippedRows(const std::string& job_id);
 
  private:
-  bool HasUnitTable();
+  bool HasTable(const std::string& qualified_name);
+  void LockTableCreation();
   void LockUnit(const std::vector<std::string>& unit_key, const std::function<void()>& confirm_ownership);
 
   const JdbcSinkOptions& options_;
   PostgresConnection connection_;
-  const PostgresTable sink_table_;
-  const std::string marker_table_name_;  // Both are qualified.
+  const PostgresTableName sink_table_;
+  const std::string marker_table_name_;  // All are qualified.
   const std::string unit_table_name_;
+  const std::string skip_table_name_;
 };
 
 }  // namespace lockstep

@@ -1,16 +1,15 @@
 #include "connectors/jdbc/postgres_connection.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 #include <libpq-fe.h>
 #include <poll.h>
 #include <re2/re2.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
+#include <unicode/utf8.h>
 
 #include <algorithm>
 #include <array>
-#include <condition_variable>
-#include <mutex>
 
 #include "common/authentication_error.h"
 #include "common/error.h"
@@ -20,24 +19,48 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A server accepts 100 sessions by default, and a job can have dozens of sinks on each node.
-constexpr int kMaxSessionCount = 8;
 constexpr std::chrono::milliseconds kStopPollInterval = 100ms;
 constexpr std::chrono::seconds kConnectTimeout = 40s;
+constexpr std::chrono::seconds kFailoverTimeout = 10s;  // If there is another server to try.
+constexpr size_t kMaxMessageSize = 2000;                // The server quotes a rejected value in full.
 constexpr size_t kCopyMessageSize = 64 << 10;
 
 // A commit must be durable when it returns, and each statement must see the transactions that have committed before it.
+// A reload of the server's configuration does not change a value that the session has set. A wait for a lock is
+// retried, so it must not end with the permanent error of a statement timeout.
 constexpr char kConfigureSession[] =
     "SELECT set_config('DateStyle', 'ISO', false), set_config('TimeZone', 'UTC', false), "
     "set_config('extra_float_digits', '3', false), set_config('bytea_output', 'hex', false), "
     "set_config('default_transaction_isolation', 'read committed', false), "
-    "CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'on', false) END";
+    "set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false), "
+    "(SELECT set_config('lock_timeout', ((setting::bigint + 1) / 2)::text, false) FROM pg_settings "
+    "WHERE name = 'statement_timeout' AND current_setting('statement_timeout') <> '0' "
+    "AND current_setting('lock_timeout') = '0')";
 
 // Appendix A of PostgreSQL's manual lists the codes. An error without one comes from the client library.
 bool IsTransientState(std::string_view sql_state) {
+  // temp_file_limit or statement_timeout would stop the statement again.
+  if (sql_state == "53400" || sql_state == "57014") return false;
   constexpr std::array kPrefixes = {"08", "25006", "25P03", "25P04", "40", "53", "55P03", "57", "58"};
   return sql_state.empty() ||
          std::ranges::any_of(kPrefixes, [&](const char* prefix) { return sql_state.starts_with(prefix); });
+}
+
+SessionPool& FindOrCreatePool(const PostgresEndpoint& endpoint) {
+  std::map<std::string, std::string> parameters = endpoint.parameters;
+  for (const auto& [host, port] : endpoint.servers) parameters["servers"] += fmt::format("{}:{},", host, port);
+  return SessionPool::FindOrCreate(parameters);
+}
+
+// Keeps the start, which has the cause, and the end, which has the context. It splits no UTF-8 sequence.
+std::string ShortenMessage(std::string_view message) {
+  if (message.size() <= kMaxMessageSize) return std::string(message);
+  const auto find_boundary = [&](size_t offset) {
+    while (offset > 0 && U8_IS_TRAIL(message[offset])) --offset;
+    return offset;
+  };
+  return fmt::format("{} ... {}", message.substr(0, find_boundary(kMaxMessageSize / 2)),
+                     message.substr(find_boundary(message.size() - kMaxMessageSize / 2)));
 }
 
 std::string_view GetErrorField(const PGresult* result, int field_code) {
@@ -47,88 +70,69 @@ std::string_view GetErrorField(const PGresult* result, int field_code) {
 
 }  // namespace
 
-class PostgresConnection::Pool {
- public:
-  static Pool& FindOrCreatePool(const PostgresEndpoint& endpoint) {
-    static std::mutex mutex;
-    // Blocking threads may outlive static destructors.
-    static auto& pools = *new std::map<std::pair<pid_t, decltype(endpoint.parameters)>, Pool>();
-    const std::scoped_lock lock(mutex);
-    // A forked node must neither use nor finish the sessions of its parent.
-    return pools[{::getpid(), endpoint.parameters}];
-  }
-
-  bool TryAcquireSlot(std::chrono::milliseconds timeout) {
-    std::unique_lock lock(mutex_);
-    if (!slot_released_.wait_for(lock, timeout, [&] { return free_slot_count_ > 0; })) return false;
-    --free_slot_count_;
-    return true;
-  }
-
-  void ReleaseSlot() {
-    const std::scoped_lock lock(mutex_);
-    ++free_slot_count_;
-    slot_released_.notify_one();
-  }
-
-  // Returns nullptr if there is none. An idle session becomes readable when the server ends it.
-  Session TakeIdleSession() {
-    const std::scoped_lock lock(mutex_);
-    while (!idle_sessions_.empty()) {
-      Session session = std::move(idle_sessions_.back());
-      idle_sessions_.pop_back();
-      if (pollfd socket{PQsocket(session.get()), POLLIN}; poll(&socket, 1, 0) == 0) return session;
-    }
-    return nullptr;
-  }
-
-  void AddIdleSession(Session session) {
-    const std::scoped_lock lock(mutex_);
-    idle_sessions_.push_back(std::move(session));
-  }
-
- private:
-  std::mutex mutex_;  // Guards the other members.
-  std::condition_variable slot_released_;
-  int free_slot_count_ = kMaxSessionCount;
-  std::vector<Session> idle_sessions_;
-};
-
-void PostgresConnection::HandleDeleter::operator()(pg_conn* session) const { PQfinish(session); }
-void PostgresConnection::HandleDeleter::operator()(pg_result* result) const { PQclear(result); }
-void PostgresConnection::HandleDeleter::operator()(Pool* pool) const { pool->ReleaseSlot(); }
+void PostgresConnection::ResultDeleter::operator()(pg_result* result) const { PQclear(result); }
 
 PostgresConnection::PostgresConnection(const PostgresEndpoint& endpoint, std::string subject,
                                        std::stop_token stop_token)
-    : subject_(std::move(subject)), stop_token_(std::move(stop_token)), response_timeout_(endpoint.response_timeout) {
-  Pool& pool = Pool::FindOrCreatePool(endpoint);
-  while (!pool.TryAcquireSlot(kStopPollInterval)) CheckStopRequest();
-  pool_.reset(&pool);
-  session_ = pool.TakeIdleSession();
-  if (!session_) OpenSession(endpoint.reload_secrets ? endpoint.reload_secrets() : endpoint);
+    : subject_(std::move(subject)),
+      stop_token_(std::move(stop_token)),
+      response_timeout_(endpoint.response_timeout),
+      pool_(FindOrCreatePool(endpoint)) {
+  while (!(slot_ = pool_.TryAcquireSlot(subject_, kStopPollInterval))) CheckStopRequest();
+  if (std::optional<PostgresSession> session = pool_.TakeIdleSession()) {
+    session_ = *std::move(session);
+  } else {
+    OpenSession(endpoint.reload_secrets ? endpoint.reload_secrets() : endpoint);
+  }
 }
 
 PostgresConnection::~PostgresConnection() {
-  if (PQtransactionStatus(session_.get()) == PQTRANS_IDLE) pool_->AddIdleSession(std::move(session_));
+  if (PQtransactionStatus(session_.handle.get()) == PQTRANS_IDLE) pool_.AddIdleSession(std::move(session_));
 }
 
+// Given the list, libpq would try no further server after a timeout or a refused login.
 void PostgresConnection::OpenSession(const PostgresEndpoint& endpoint) {
-  std::vector<const char*> keywords;
-  std::vector<const char*> values;
+  const size_t first_index = pool_.GetPreferredServer();
+  std::exception_ptr permanent_error;
+  std::vector<std::string> messages;
+  for (size_t offset = 0; offset < endpoint.servers.size(); ++offset) {
+    const size_t index = (first_index + offset) % endpoint.servers.size();
+    try {
+      ConnectToServer(endpoint, endpoint.servers[index]);
+      pool_.SetPreferredServer(index);
+      return;
+    } catch (const AuthenticationError&) {
+      permanent_error = std::current_exception();
+    } catch (const JobError&) {
+      permanent_error = std::current_exception();
+    } catch (const TransientError& error) {
+      CheckStopRequest();
+      messages.emplace_back(error.what());
+    }
+  }
+  if (permanent_error) std::rethrow_exception(permanent_error);
+  throw TransientError("{}", fmt::join(messages, "; "));
+}
+
+void PostgresConnection::ConnectToServer(const PostgresEndpoint& endpoint, const PostgresEndpoint::Server& server) {
+  std::vector<const char*> keywords = {"host", "port"};
+  std::vector<const char*> values = {server.host.c_str(), server.port.c_str()};
   for (const auto& [keyword, value] : endpoint.parameters) {
     keywords.push_back(keyword.c_str());
     values.push_back(value.c_str());
   }
   keywords.push_back(nullptr);
   values.push_back(nullptr);
-  session_.reset(PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/0));
-  PGconn* session = session_.get();
+  session_.open_time = std::chrono::steady_clock::now();
+  session_.handle.reset(PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/0));
+  PGconn* session = session_.handle.get();
   PQsetNoticeProcessor(session, [](void*, const char* text) { spdlog::debug("PostgreSQL: {}", text); }, nullptr);
   // Only the verbose message has the SQLSTATE of a refused login.
   PQsetErrorVerbosity(session, PQERRORS_VERBOSE);
   for (auto status = PGRES_POLLING_WRITING; status != PGRES_POLLING_OK; status = PQconnectPoll(session)) {
     if (PQstatus(session) == CONNECTION_BAD) ThrowSessionError();
-    WaitForSocket(status == PGRES_POLLING_READING ? POLLIN : POLLOUT, kConnectTimeout);
+    WaitForSocket(status == PGRES_POLLING_READING ? POLLIN : POLLOUT,
+                  endpoint.servers.size() > 1 ? kFailoverTimeout : kConnectTimeout);
   }
   PQsetErrorVerbosity(session, PQERRORS_DEFAULT);
   if (PQsetnonblocking(session, 1) != 0) ThrowSessionError();
@@ -153,10 +157,11 @@ void PostgresConnection::CopyIn(const std::string& statement, std::string_view t
   ReceiveResult();
   for (size_t offset = 0; offset < text.size(); offset += kCopyMessageSize) {
     const std::string_view message = text.substr(offset, kCopyMessageSize);
-    if (PQputCopyData(session_.get(), message.data(), static_cast<int>(message.size())) != 1) ThrowSessionError();
+    if (PQputCopyData(session_.handle.get(), message.data(), static_cast<int>(message.size())) != 1)
+      ThrowSessionError();
     FlushOutput();
   }
-  if (PQputCopyEnd(session_.get(), nullptr) != 1) ThrowSessionError();
+  if (PQputCopyEnd(session_.handle.get(), nullptr) != 1) ThrowSessionError();
   ReceiveResult();
 }
 
@@ -166,7 +171,7 @@ void PostgresConnection::CopyOut(const std::string& statement,
   ReceiveResult();
   while (true) {
     char* line = nullptr;
-    const int size = PQgetCopyData(session_.get(), &line, /*async=*/1);
+    const int size = PQgetCopyData(session_.handle.get(), &line, /*async=*/1);
     const std::unique_ptr<char, decltype(&PQfreemem)> line_owner(line, &PQfreemem);
     if (size == -1) break;
     if (size < 0) ThrowSessionError();
@@ -180,11 +185,11 @@ void PostgresConnection::CopyOut(const std::string& statement,
 }
 
 void PostgresConnection::SendStatement(const std::string& statement, const std::vector<std::string>& parameters) {
-  if (PQtransactionStatus(session_.get()) == PQTRANS_ACTIVE) ReceiveResult();  // The end of a failed statement.
+  if (PQtransactionStatus(session_.handle.get()) == PQTRANS_ACTIVE) ReceiveResult();  // The end of a failed statement.
   std::vector<const char*> values(parameters.size());
   std::ranges::transform(parameters, values.begin(), [](const std::string& value) { return value.c_str(); });
-  if (PQsendQueryParams(session_.get(), statement.c_str(), static_cast<int>(values.size()), nullptr, values.data(),
-                        nullptr, nullptr, /*resultFormat=*/0) != 1) {
+  if (PQsendQueryParams(session_.handle.get(), statement.c_str(), static_cast<int>(values.size()), nullptr,
+                        values.data(), nullptr, nullptr, /*resultFormat=*/0) != 1) {
     ThrowSessionError();
   }
 }
@@ -194,8 +199,8 @@ PostgresConnection::Result PostgresConnection::ReceiveResult() {
   FlushOutput();
   Result last_result;
   while (true) {
-    while (PQisBusy(session_.get()) != 0) ReceiveInput(POLLIN);
-    Result result(PQgetResult(session_.get()));
+    while (PQisBusy(session_.handle.get()) != 0) ReceiveInput(POLLIN);
+    Result result(PQgetResult(session_.handle.get()));
     if (!result) return last_result;
     const ExecStatusType status = PQresultStatus(result.get());
     if (status == PGRES_COPY_IN || status == PGRES_COPY_OUT) return result;
@@ -207,7 +212,7 @@ PostgresConnection::Result PostgresConnection::ReceiveResult() {
 }
 
 void PostgresConnection::FlushOutput() {
-  while (const int status = PQflush(session_.get())) {
+  while (const int status = PQflush(session_.handle.get())) {
     if (status < 0) ThrowSessionError();
     ReceiveInput(POLLIN | POLLOUT);
   }
@@ -215,12 +220,12 @@ void PostgresConnection::FlushOutput() {
 
 void PostgresConnection::ReceiveInput(int16_t poll_events) {
   WaitForSocket(poll_events, response_timeout_);
-  if (PQconsumeInput(session_.get()) != 1) ThrowSessionError();
+  if (PQconsumeInput(session_.handle.get()) != 1) ThrowSessionError();
 }
 
 void PostgresConnection::WaitForSocket(int16_t poll_events, std::chrono::seconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  pollfd socket{PQsocket(session_.get()), poll_events};
+  pollfd socket{PQsocket(session_.handle.get()), poll_events};
   if (socket.fd < 0) ThrowSessionError();
   while (poll(&socket, 1, kStopPollInterval.count()) <= 0) {
     CheckStopRequest();
@@ -237,15 +242,15 @@ void PostgresConnection::CheckStopRequest() const {
 void PostgresConnection::ThrowSessionError() const {
   static const RE2 kSqlState(R"(:  ([0-9A-Z]{5}): )");
   static const RE2 kSourceLocation(R"(LOCATION: .*)");
-  std::string message = PQerrorMessage(session_.get());
-  std::string sql_state = PQconnectionNeedsPassword(session_.get()) != 0 ? "28P01" : "";
+  std::string message = PQerrorMessage(session_.handle.get());
+  std::string sql_state = PQconnectionNeedsPassword(session_.handle.get()) != 0 ? "28P01" : "";
   RE2::PartialMatch(message, kSqlState, &sql_state);
   RE2::GlobalReplace(&message, kSourceLocation, "");
   ThrowError(sql_state, message);
 }
 
 void PostgresConnection::ThrowError(std::string_view sql_state, std::string_view message) const {
-  std::string text = fmt::format("{}: {}", subject_, message);
+  std::string text = fmt::format("{}: {}", subject_, ShortenMessage(message));
   std::ranges::replace_if(text, absl::ascii_isspace, ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
   if (sql_state.starts_with("28")) throw AuthenticationError("{}", text);

@@ -9,12 +9,19 @@
 #include <string_view>
 #include <vector>
 
-struct pg_conn;
+#include "connectors/jdbc/session_pool.h"
+
 struct pg_result;
 
 namespace lockstep {
 
 struct PostgresEndpoint {
+  struct Server {
+    std::string host;
+    std::string port;
+  };
+
+  std::vector<Server> servers;
   std::map<std::string, std::string> parameters;     // By libpq's keyword. They can include a password.
   std::chrono::seconds response_timeout{300};        // 0 disables it.
   std::function<PostgresEndpoint()> reload_secrets;  // See CreateSecretReloader.
@@ -28,7 +35,8 @@ using PostgresRow = std::vector<std::string>;
 // transaction. Not thread-safe.
 class PostgresConnection {
  public:
-  // `subject` starts each error message. A request to `stop_token` ends a wait with TransientError.
+  // `subject` starts each error message, and names the client of the SessionPool. A request to `stop_token` ends a wait
+  // with TransientError.
   PostgresConnection(const PostgresEndpoint& endpoint, std::string subject, std::stop_token stop_token = {});
   PostgresConnection(const PostgresConnection&) = delete;
   PostgresConnection& operator=(const PostgresConnection&) = delete;
@@ -45,16 +53,13 @@ class PostgresConnection {
   void CopyOut(const std::string& statement, const std::function<void(std::string_view line)>& consume);
 
  private:
-  class Pool;
-  struct HandleDeleter {
-    void operator()(pg_conn* session) const;
+  struct ResultDeleter {
     void operator()(pg_result* result) const;
-    void operator()(Pool* pool) const;  // Releases the slot.
   };
-  using Session = std::unique_ptr<pg_conn, HandleDeleter>;
-  using Result = std::unique_ptr<pg_result, HandleDeleter>;
+  using Result = std::unique_ptr<pg_result, ResultDeleter>;
 
   void OpenSession(const PostgresEndpoint& endpoint);
+  void ConnectToServer(const PostgresEndpoint& endpoint, const PostgresEndpoint::Server& server);
   void SendStatement(const std::string& statement, const std::vector<std::string>& parameters);
   Result ReceiveResult();
   void FlushOutput();
@@ -67,8 +72,9 @@ class PostgresConnection {
   const std::string subject_;
   const std::stop_token stop_token_;
   const std::chrono::seconds response_timeout_;
-  std::unique_ptr<Pool, HandleDeleter> pool_;
-  Session session_;
+  SessionPool& pool_;
+  SessionPool::Slot slot_;
+  PostgresSession session_;
 };
 
 }  // namespace lockstep

@@ -33,6 +33,8 @@ struct CatalogColumn {
   std::string type_text;
   std::string type_name;  // Of the base type, if the column has a domain.
   int type_modifier = -1;
+  bool has_binary_order = true;
+  bool has_binary_equality = true;
 };
 
 bool RoundsValues(const CatalogColumn& column, const DataType& type) {
@@ -46,7 +48,9 @@ bool RoundsValues(const CatalogColumn& column, const DataType& type) {
 std::string FormatReadExpression(const CatalogColumn& column, const DataType& type) {
   if (type.kind == kString) return column.quoted_name;  // A cast would remove the padding of a char(n).
   // A cast would round a fraction, which the decoder refuses instead.
-  if (type.IsInteger() && column.type_name == "numeric") return fmt::format("trim_scale({})", column.quoted_name);
+  if (type.IsInteger() && column.type_name == "numeric") {
+    return fmt::format("regexp_replace({}::text, '[.]0*$', '')", column.quoted_name);
+  }
   return fmt::format("{}::{}", column.quoted_name, kTypeNames.at(type.kind).front());
 }
 
@@ -55,10 +59,15 @@ std::map<std::string, CatalogColumn> ListColumns(PostgresConnection& connection,
   for (const PostgresRow& row : connection.ExecuteStatement(
            "SELECT attname, quote_ident(attname), format_type(atttypid, atttypmod), coalesce(base.typname, "
            "own.typname), "
-           "greatest(atttypmod, own.typtypmod) FROM pg_attribute JOIN pg_type own ON own.oid = atttypid "
-           "LEFT JOIN pg_type base ON base.oid = own.typbasetype WHERE attrelid = $1::regclass AND attnum > 0",
+           "greatest(atttypmod, own.typtypmod), "
+           "attcollation = 0 OR CASE collname WHEN 'default' THEN (SELECT datcollate FROM pg_database d "
+           "WHERE datname = current_database() AND to_jsonb(d) ->> 'datlocprovider' IS DISTINCT FROM 'i') "
+           "ELSE collcollate END ~* '^(C|POSIX|C[.]UTF-?8)$', collisdeterministic "
+           "FROM pg_attribute JOIN pg_type own ON own.oid = atttypid "
+           "LEFT JOIN pg_type base ON base.oid = own.typbasetype LEFT JOIN pg_collation c ON c.oid = attcollation "
+           "WHERE attrelid = $1::regclass AND attnum > 0",
            {qualified_name})) {
-    columns[row[0]] = {row[1], row[2], row[3], std::stoi(row[4])};
+    columns[row[0]] = {row[1], row[2], row[3], std::stoi(row[4]), row[5] == "t", row[6] != "f"};
   }
   return columns;
 }
@@ -75,12 +84,30 @@ bool HasPostgresType(const DataType& type) {
   return kTypeNames.contains(type.kind) && (!type.IsTimestamp() || type.precision <= kMaxTimestampPrecision);
 }
 
-PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options) {
+PostgresTableName ResolvePostgresTable(PostgresConnection& connection, const JdbcOptions& options) {
   const std::vector<PostgresRow> names = connection.ExecuteStatement(
       "SELECT relnamespace::regnamespace, quote_ident(relname) FROM pg_class WHERE oid = to_regclass($1)",
       {options.table_name});
   if (names.empty()) throw JobError("{} does not exist in {}", options.description, options.database_url);
-  PostgresTable table{.schema_name = names[0][0], .qualified_name = names[0][0] + '.' + names[0][1]};
+  return {names[0][0], names[0][0] + '.' + names[0][1]};
+}
+
+void LockPostgresTable(PostgresConnection& connection, const PostgresTableName& name, TableAccess access) {
+  // Unlike LOCK TABLE, these accept every kind of relation, and need no privilege on the whole table.
+  connection.ExecuteStatement(access == TableAccess::kRead
+                                  ? fmt::format("SELECT FROM {} LIMIT 0", name.qualified_name)
+                                  : fmt::format("EXPLAIN INSERT INTO {} DEFAULT VALUES", name.qualified_name));
+}
+
+PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options,
+                                    const PostgresTableName& name) {
+  PostgresTable table{.qualified_name = name.qualified_name};
+  // COPY invokes no rule, not even that of a view, and refuses row-level security.
+  table.accepts_copy =
+      connection.ExecuteStatement(
+          "SELECT NOT row_security_active($1::regclass) AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = "
+          "$1::regclass AND ev_type IN ('1', '3'))",
+          {name.qualified_name})[0][0] == "t";
   const std::map<std::string, CatalogColumn> columns = ListColumns(connection, table.qualified_name);
   for (const Field& field : options.columns) {
     // Flink does not quote names, so the server converts them to lower case.
@@ -94,9 +121,20 @@ PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOp
                      field.name, options.description, column.type_text, field.type.ToString(),
                      fmt::join(type_names, " or "));
     }
-    table.columns.push_back({column.quoted_name, column.type_text, FormatReadExpression(column, field.type),
-                             RoundsValues(column, field.type)});
+    table.columns.push_back({column.quoted_name, column.type_text, column.type_name,
+                             FormatReadExpression(column, field.type), RoundsValues(column, field.type),
+                             column.has_binary_order, column.has_binary_equality});
   }
+  return table;
+}
+
+PostgresTable BeginTableRead(PostgresConnection& connection, const JdbcOptions& options) {
+  const PostgresTableName name = ResolvePostgresTable(connection, options);
+  connection.ExecuteStatement("BEGIN");
+  LockPostgresTable(connection, name, TableAccess::kRead);
+  PostgresTable table = DescribePostgresTable(connection, options, name);
+  // A view's plan locks the partitions of a joined table only if it needs that table's columns.
+  connection.ExecuteStatement(table.FormatSelect() + " LIMIT 0");
   return table;
 }
 

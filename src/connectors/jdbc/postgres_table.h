@@ -7,26 +7,49 @@
 
 namespace lockstep {
 
+// Both names are quoted for SQL.
+struct PostgresTableName {
+  std::string schema_name;
+  std::string qualified_name;
+};
+
 struct PostgresColumn {
   std::string name;  // Quoted for SQL.
   std::string type_text;
-  std::string read_expression;  // Its text in a COPY is valid for the declared type.
-  bool rounds_values = false;   // It has fewer fraction digits than the declared type.
+  std::string type_name;            // Of the base type, if the column has a domain.
+  std::string read_expression;      // Its text in a COPY is valid for the declared type.
+  bool rounds_values = false;       // It has fewer fraction digits than the declared type.
+  bool has_binary_order = true;     // It has no collation, or one that orders by code points.
+  bool has_binary_equality = true;  // Its collation, if any, is deterministic.
 };
 
 // A table or view, as the server's catalog describes it.
 struct PostgresTable {
-  std::string schema_name;              // Quoted for SQL.
-  std::string qualified_name;           // Likewise.
+  std::string qualified_name;           // Quoted for SQL.
   std::vector<PostgresColumn> columns;  // One for each declared column.
+  bool accepts_copy = false;            // COPY FROM has the same effect as INSERT.
 
   // Returns a SELECT statement for the declared columns.
   std::string FormatSelect() const;
 };
 
+enum class TableAccess { kRead, kWrite };
+
 bool HasPostgresType(const DataType& type);
 
-// Throws JobError if the table or a declared column does not exist, or if a column has another kind of type.
-PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options);
+// Throws JobError if the table does not exist.
+PostgresTableName ResolvePostgresTable(PostgresConnection& connection, const JdbcOptions& options);
+
+// Takes no lock. Throws JobError if a declared column does not exist or has another kind of type.
+PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options,
+                                    const PostgresTableName& name);
+
+// Takes the locks of a SELECT or an INSERT in the connection's open transaction. Until that ends, `name` denotes one
+// table with one definition, and later statements see all that the earlier holders of its lock have committed.
+void LockPostgresTable(PostgresConnection& connection, const PostgresTableName& name, TableAccess access);
+
+// Begins a transaction, and locks the table for reading. A COPY must not be the statement that waits for the lock: it
+// would keep its earlier snapshot, in which a truncated or rewritten table has no rows.
+PostgresTable BeginTableRead(PostgresConnection& connection, const JdbcOptions& options);
 
 }  // namespace lockstep

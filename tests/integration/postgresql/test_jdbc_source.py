@@ -1,5 +1,7 @@
 """A 'jdbc' source reads its table once, and every replay sees those rows."""
 
+import re
+
 import pytest
 from background_process import RunningJob
 from cluster_client import get_status, start_cluster, submit_job, wait_for_nodes
@@ -140,3 +142,23 @@ def test_number_that_exceeds_its_decimal_is_null_and_audited(tmp_path, database)
     (record,) = run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout.splitlines()
     assert "column 'amount': '999999.995' is not a valid DECIMAL(8, 2)" in record
     run_lockstep(tmp_path, "verify", "job.sql")
+
+
+def test_suggested_skip_entry_names_its_row_after_the_table_has_changed(tmp_path, database):
+    database.execute_sql("CREATE TABLE charges (id, amount) AS VALUES (6000000000, 1), (1, 1), (5000000000, 1), (2, 1)")
+    source = database.get_table_options("charges")
+    write_copy_job(tmp_path, source, FILE_SINK)
+    arguments = ["run", "job.sql", "--checkpoint-interval", "1h"]
+    run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS)
+    database.execute_sql("DELETE FROM charges WHERE id = 6000000000")
+    error = run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
+    database.execute_sql("UPDATE charges SET amount = 1 WHERE id = 1")  # This moves the row to the end.
+    entry = re.search(r"add '(snapshot:[^']+)'", error)[1]
+    write_copy_job(tmp_path, source | {"scan.skip.records": entry}, FILE_SINK)
+    run_lockstep(tmp_path, *arguments)
+    assert read_committed_rows(tmp_path / "output") == {"invoices": [b"1,1", b"2,1"]}
+    run_lockstep(tmp_path, "verify", "job.sql")
+    result = run_lockstep(
+        tmp_path, "reference", "job.sql", "--output-directory", "copied_again", expected_status=FAILED_STATUS
+    )
+    assert "names another row in this copy" in result.stderr

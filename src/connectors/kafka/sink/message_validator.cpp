@@ -1,38 +1,23 @@
 #include "connectors/kafka/sink/message_validator.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include "connectors/kafka/client/topic_settings.h"
 #include "connectors/kafka/sink/produce.h"
+#include "connectors/skipped_row_ids.h"
 
 namespace lockstep {
 namespace {
 
-constexpr size_t kRowIdLength = 32;
 constexpr size_t kExcerptSize = 200;
 constexpr size_t kMaxListedRowCount = 100;
 constexpr int64_t kMaxBatchOverhead = 128;  // The headers of a batch and of one record.
 constexpr auto kPrefetchTimeout = ConnectionPool::kMaxTableLookupWait + std::chrono::seconds(3);
-
-std::set<std::string> ReadSkippedRowIds(OptionReader& options) {
-  const std::string text = options.FindString("sink.skip.rows").value_or("");
-  std::set<std::string> row_ids;
-  for (const absl::string_view field : absl::StrSplit(text, ';', absl::SkipWhitespace())) {
-    const std::string row_id(absl::StripAsciiWhitespace(field));
-    if (row_id.size() != kRowIdLength || row_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
-      options.RefuseOption("sink.skip.rows", "expected row ids of 32 hexadecimal digits, separated by ';'");
-    }
-    row_ids.insert(row_id);
-  }
-  return row_ids;
-}
 
 // Compression can enlarge a batch slightly.
 int64_t GetSafeBatchSize(int64_t max_batch_size) {

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+struct pg_conn;
+
+namespace lockstep {
+
+struct PostgresSession {
+  struct HandleDeleter {
+    void operator()(pg_conn* session) const;
+  };
+
+  std::unique_ptr<pg_conn, HandleDeleter> handle;
+  std::chrono::steady_clock::time_point open_time;
+};
+
+// The sessions that one process has with one server list, user and password. Thread-safe.
+class SessionPool {
+ public:
+  // The permission to use one session. Its destructor releases it.
+  using Slot = std::shared_ptr<const void>;
+
+  // A pool is never destroyed.
+  static SessionPool& FindOrCreate(const std::map<std::string, std::string>& parameters);
+
+  // Returns nullptr after `timeout`. A `client_name` without a slot gets an additional one while another client's has
+  // been held for long, so that a lock on one table stops no other.
+  Slot TryAcquireSlot(const std::string& client_name, std::chrono::milliseconds timeout);
+
+  std::optional<PostgresSession> TakeIdleSession();
+
+  // Closes `session` unless it is taken again soon, or if it is old. The server's other clients then get its connection
+  // slot, and its successor gets the server's current settings.
+  void AddIdleSession(PostgresSession session);
+
+  // The index of the server in the list that has last accepted a session.
+  size_t GetPreferredServer();
+  void SetPreferredServer(size_t server_index);
+
+ private:
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  struct SlotHolder {
+    std::string client_name;
+    TimePoint start_time;
+  };
+
+  struct IdleSession {
+    PostgresSession session;
+    TimePoint expiry_time;
+  };
+
+  void CloseExpiredSessions();
+
+  std::mutex mutex_;  // Guards the other members.
+  std::condition_variable slot_released_;
+  std::list<SlotHolder> slot_holders_;      // The oldest is the first.
+  std::vector<IdleSession> idle_sessions_;  // The most recently used is the last.
+  bool has_expiry_thread_ = false;
+  size_t preferred_server_index_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,47 @@
+#include "connectors/jdbc/skipped_rows.h"
+
+#include <xxhash.h>
+
+#include "connectors/format_chunk_decoder.h"
+#include "connectors/jdbc/copy_format.h"
+#include "connectors/skipped_row_ids.h"
+
+namespace lockstep {
+namespace {
+
+constexpr uint64_t kRowSeed = 0;
+constexpr uint64_t kKeySeed = 1;
+
+std::string ComputeId(std::string_view text, uint64_t seed) {
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(text.data(), text.size(), seed);
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+}  // namespace
+
+std::string ExtractPrimaryKey(const std::vector<int>& key_columns, std::string_view line) {
+  std::string key;
+  for (const int column_index : key_columns) key.append(GetCopyField(line, column_index)).push_back('\t');
+  return key;
+}
+
+SkippedRows::SkippedRows(OptionReader& options, std::vector<int> key_columns)
+    : table_name_(options.table().name), key_columns_(std::move(key_columns)), ids_(ReadSkippedRowIds(options)) {}
+
+std::string SkippedRows::ComputeKeyId(std::string_view line) const {
+  return ComputeId(ExtractPrimaryKey(key_columns_, line), kKeySeed);
+}
+
+bool SkippedRows::ContainsRow(std::string_view line) const {
+  return !ids_.empty() &&
+         (ids_.contains(ComputeId(line, kRowSeed)) || (!key_columns_.empty() && ids_.contains(ComputeKeyId(line))));
+}
+
+std::string SkippedRows::DescribeRemedy(std::string_view line) const {
+  return fmt::format(
+      "The row is: {}. To skip it and keep the job's state, add '{}'{} to the option 'sink.skip.rows' of table '{}'",
+      QuotePayload(line), ComputeId(line, kRowSeed),
+      key_columns_.empty() ? "" : fmt::format(", or '{}' for all rows with its key,", ComputeKeyId(line)), table_name_);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,60 @@
+"""A row that PostgreSQL cannot store has a way past it that keeps the job's state."""
+
+import json
+import random
+import re
+
+import pytest
+from background_process import RunningJob
+from kafka_driver import Message
+from kafka_jobs import create_topic, format_options, get_table_options
+from lockstep_command import FAILED_STATUS, run_lockstep
+from postgres_jobs import write_sequence_job
+
+POISON_KEYS = {"null_character": "glo\0bex", "exceeds_index_entry": random.Random(1).randbytes(4000).hex()}
+
+
+@pytest.mark.parametrize("poison", POISON_KEYS)
+def test_running_totals_continue_after_a_rejected_key_is_skipped(tmp_path, database, kafka, driver, poison):
+    topic = create_topic(driver)
+    database.execute_sql("CREATE TABLE budgets (advertiser text PRIMARY KEY, bid_count bigint)")
+
+    def write_job(options):
+        (tmp_path / "job.sql").write_text(f"""
+            CREATE TABLE bids (advertiser STRING) WITH ({format_options(get_table_options(kafka, topic))});
+            CREATE TABLE budgets (advertiser STRING, bid_count BIGINT, PRIMARY KEY (advertiser) NOT ENFORCED)
+            WITH ({format_options(database.get_table_options("budgets") | options)});
+            INSERT INTO budgets SELECT advertiser, COUNT(*) FROM bids GROUP BY advertiser;""")
+
+    def produce_bids(*advertisers):
+        driver.produce(topic, [Message(json.dumps({"advertiser": name}), 0) for name in advertisers])
+
+    def wait_for_total(job, bid_count):
+        job.wait_until(lambda: database.dump_table("budgets") == [f"acme\t{bid_count}"], f"the total {bid_count}")
+
+    write_job({})
+    produce_bids("acme")
+    with RunningJob(tmp_path) as job:
+        wait_for_total(job, 1)
+        produce_bids(POISON_KEYS[poison], "acme")
+        key_id = re.search(r"'(\w+)' for all rows with its key", job.wait_for_exit(FAILED_STATUS))[1]
+    write_job({"sink.skip.rows": key_id})
+    with RunningJob(tmp_path) as job:
+        wait_for_total(job, 2)
+        produce_bids(POISON_KEYS[poison], "acme")
+        wait_for_total(job, 3)
+        job.stop()
+    assert POISON_KEYS[poison][:3] in run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout
+
+
+def test_only_the_row_that_violates_a_constraint_is_skipped(tmp_path, database):
+    database.execute_sql("CREATE TABLE invoices (id bigint CHECK (id <> 37))")
+    write_sequence_job(tmp_path, database.get_table_options("invoices"), last_id=100)
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    row_id = re.search(r"The row is: 37\. .* add '(\w+)' to the option 'sink.skip.rows'", error)[1]
+    write_sequence_job(tmp_path, database.get_table_options("invoices") | {"sink.skip.rows": row_id}, last_id=100)
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert sorted(map(int, database.dump_table("invoices"))) == [id_ for id_ in range(1, 101) if id_ != 37]
+    run_lockstep(tmp_path, "verify", "job.sql")
+    (record,) = run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout.splitlines()
+    assert "the row 37" in record
