@@ -235,7 +235,7 @@ class EpochProtocol {
     if (is_input_paused_) report.flags |= EpochReport::kIsOverloaded;
     for (const auto& pipeline : pipelines_) {
       pipeline->SetComputedRowBytes(executor_.source_row_bytes());
-      pipeline->AddToReport(report);
+      pipeline->AddToReport(report, plan_time_);
     }
     if (child_report_count_ != 0) report.Merge(subtree_report_);
     report.ShiftWallTimes(scheduler_.GetTime());
@@ -248,7 +248,7 @@ class EpochProtocol {
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
     if (!report.Has(EpochReport::kIsFiringBoundary) && boundaries_.TakeBoundary()) host_.ReportFiredBoundary();
     if (ShouldDeferEpoch(report)) return scheduler_.WakeAt(report_deadline_);
-    for (const StepMerger& merger : step_mergers_) merger.AlignCuts(report);
+    for (StepMerger& merger : step_mergers_) merger.AlignCuts(report, plan_time_, scheduler_.GetTime());
     cut_alignment_.AlignCuts(report);
     if (std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
       plan->is_draining = is_input_paused_;
@@ -260,6 +260,7 @@ class EpochProtocol {
   }
 
   void StartEpoch(const EpochPlan& plan) LOCKSTEP_IN_EVENT {
+    plan_time_ = scheduler_.GetTime();
     for (const int child_node : topology_.child_nodes) host_.SendFrame(child_node, plan.Serialize());
     LogWaits(plan);
     if (plan.consumes_input) are_reads_deferred_ = false;
@@ -310,6 +311,7 @@ class EpochProtocol {
   bool is_input_paused_ = options_.is_input_paused && options_.node_index == 0;
   // Unreadable input must not fail an attempt that starts paused before it has emitted its due results.
   bool are_reads_deferred_ = options_.is_input_paused;
+  Duration plan_time_{};  // Before the last plan was sent to the child nodes.
   Duration report_deadline_{};
   std::optional<Duration> block_time_;
   Duration blocked_time_{};

@@ -18,7 +18,7 @@ template <typename Report>
 auto TieReportFields(Report& report) {
   return std::pair(std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark,
                             report.proposed.watermark, report.proposed.has_backlog),
-                   std::tie(report.clocks, report.caught_up_age, report.is_unreachable));
+                   std::tie(report.clocks, report.caught_up_age));
 }
 
 template <typename Plan>
@@ -93,8 +93,8 @@ void MergePipeline(const PipelineReport& added, PipelineReport& own) {
   own.caught_up_age = std::max(own.caught_up_age, added.caught_up_age);
   own.has_buffered_rows |= added.has_buffered_rows;
   own.max_clock = std::max(own.max_clock, added.max_clock);
-  own.is_unreachable |= added.is_unreachable;
   own.clocks.latest = std::max(own.clocks.latest, added.clocks.latest);
+  own.clocks.oldest = std::max(own.clocks.oldest, added.clocks.oldest);
   std::ranges::transform(own.clocks.settled, added.clocks.settled, own.clocks.settled.begin(), std::ranges::max);
   own.steps = MergeSteps(own.steps, added.steps, own.max_cut.rank);
 }

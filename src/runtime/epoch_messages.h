@@ -60,6 +60,8 @@ struct TableClocks {
   int64_t latest = kNoClock;
   // Element i covers the records that were readable the maximum append delay plus i sample intervals ago.
   std::array<int64_t, 32> settled{};
+  // Covers the records that were readable GetOldestClockAge ago, so that a backlog passes a quiet table at full speed.
+  int64_t oldest = kNoClock;
 };
 
 // In watermark order: Flink's watermark, which is the minimum over the active partitions of the greatest WATERMARK
@@ -87,9 +89,10 @@ struct PipelineReport {
   // For append order. `steps` has the last cut's step, and every step up to that of `max_cut` that changes something.
   std::vector<StepSummary> steps;
   TableClocks clocks;
-  Duration caught_up_age = Duration::min();  // The greatest PartitionInput::GetCaughtUpAge.
-  bool is_unreachable = false;               // An unreachable partition holds the last cut.
-  int64_t delayed_step = kMinWatermark;      // Set on node 0, by StepMerger::AlignCuts.
+  // The greatest PartitionInput::GetCaughtUpAge at the arrival of the last plan, so it can be negative. The plan
+  // reached every node after node 0 had sent it, so the value holds there too, however long the report waits.
+  Duration caught_up_age = Duration::min();
+  int64_t delayed_step = kMinWatermark;  // Set on node 0, by StepMerger::AlignCuts.
 
   // For timestamp order.
   bool has_buffered_rows = false;

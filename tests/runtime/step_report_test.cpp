@@ -46,8 +46,9 @@ TEST(ClockHistoryTest, AnOlderConfirmationSettlesAnOlderClock) {
   history.RecordClock(milliseconds(4900), 20);
   history.RecordClock(milliseconds(4850), 30);
   history.RecordClock(milliseconds(100), 10);
-  history.GetClocks(milliseconds(4000));
-  const TableClocks clocks = history.GetClocks(milliseconds(5000));
+  history.GetClocks(milliseconds(4000), milliseconds(0));
+  const TableClocks clocks = history.GetClocks(milliseconds(5000), milliseconds(1000));
+  EXPECT_EQ(clocks.oldest, 10);
   EXPECT_EQ(clocks.latest, 40);
   EXPECT_EQ(clocks.GetSettledClock({}), 30);
   EXPECT_EQ(clocks.GetSettledClock(milliseconds(160)), 10);

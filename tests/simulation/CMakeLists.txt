@@ -35,6 +35,7 @@ add_test(NAME simulation_every_operator COMMAND simulate --count 100 --workers 2
 add_test(NAME simulation_records_without_rows COMMAND simulate --count 200 --workers 2
                                                       ${CMAKE_CURRENT_SOURCE_DIR}/records_without_rows)
 add_test(NAME simulation_edits COMMAND simulate --kind edits --count 300 --workers 2)
+add_test(NAME simulation_timing COMMAND simulate --kind timing --count 300 --workers 2)
 add_test(NAME simulation_updates COMMAND simulate --count 200 --workers 2 ${PROJECT_SOURCE_DIR}/tests/updating_cases)
 add_test(NAME simulation_recovery COMMAND simulate --kind recovery --count 100 --workers 2)
 add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 --workers 2)

@@ -158,8 +158,9 @@ void PrintSummary(std::span<const Outcome> outcomes, size_t workload_count) {
 
 int Simulate(const Arguments& arguments) {
   ConfigureLog(arguments.is_verbose);
-  const std::vector<Workload> workloads = LoadWorkloads(arguments.directories);
-  if (workloads.empty()) {
+  const bool needs_cases = arguments.schedule.kind != ScheduleKind::kTiming;
+  const std::vector<Workload> workloads = needs_cases ? LoadWorkloads(arguments.directories) : std::vector<Workload>();
+  if (needs_cases && workloads.empty()) {
     fmt::print("no case can be planned and read\n");
     return 2;
   }
@@ -190,6 +191,7 @@ int main(int argc, char** argv) {
                                                      {"slow-sink", ScheduleKind::kSlowSink},
                                                      {"fault-free", ScheduleKind::kFaultFree},
                                                      {"edits", ScheduleKind::kEdits},
+                                                     {"timing", ScheduleKind::kTiming},
                                                      {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;
   CLI::App app("Runs Lockstep clusters on a simulated clock, network, store and sink, and checks their promises.");

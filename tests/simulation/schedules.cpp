@@ -12,6 +12,7 @@
 #include "simulation/job_versions.h"
 #include "simulation/load_model.h"
 #include "simulation/simulated_job.h"
+#include "simulation/timing_workload.h"
 
 namespace lockstep {
 namespace {
@@ -26,6 +27,7 @@ constexpr Duration kMaxRecoveryTime = 10s;
 constexpr Duration kMaxSlowNodeTime = 1min;
 constexpr Duration kMaxLostBrokerTime = 5s;
 constexpr Duration kMaxSlowNetworkTime = 15s;
+constexpr Duration kTimingInputExtension = 20s;  // The job is live again before its input ends.
 constexpr double kSlowBytesPerSecond = 2.5e6;
 constexpr double kUsualLoad = 0.2;
 constexpr double kMinEfficiency = 0.85;
@@ -35,7 +37,8 @@ const Scheduler* current_scheduler = nullptr;
 
 bool HasOrdinaryOptions(ScheduleKind kind) {
   using enum ScheduleKind;
-  return kind != kFaults && kind != kFaultFree && kind != kSlowSink && kind != kUpgrade && kind != kEdits;
+  return kind != kFaults && kind != kFaultFree && kind != kSlowSink && kind != kUpgrade && kind != kEdits &&
+         kind != kTiming;
 }
 
 class Schedule {
@@ -57,6 +60,7 @@ class Schedule {
     switch (options_.kind) {
       case ScheduleKind::kFaults:
       case ScheduleKind::kEdits:
+      case ScheduleKind::kTiming:
         RunFaults();
         break;
       case ScheduleKind::kRecovery:
@@ -391,6 +395,18 @@ class Schedule {
 
   // A job that fails commits nothing after the last fault, so the first job does so only if every workload does.
   void AddJob(Duration input_end_time, Duration checkpoint_interval, bool should_succeed) {
+    const Workload* workload =
+        options_.kind == ScheduleKind::kTiming
+            ? &generated_workloads_.emplace_back(DrawTimingWorkload(scheduler_, input_end_time + kTimingInputExtension))
+            : &DrawWorkload(should_succeed);
+    const bool is_edited = options_.kind == ScheduleKind::kEdits;
+    if (is_edited) workload = &generated_workloads_.emplace_back(DuplicateSinks(*workload));
+    jobs_.push_back(std::make_unique<SimulatedJob>(cluster_, *workload,
+                                                   SimulatedJobOptions{std::to_string(jobs_.size()), input_end_time,
+                                                                       is_ordinary_, checkpoint_interval, is_edited}));
+  }
+
+  const Workload& DrawWorkload(bool should_succeed) {
     const Workload* workload = nullptr;
     should_succeed = should_succeed && std::ranges::any_of(workloads_, [](const Workload& entry) {
                        return entry.expected_rows.has_value();
@@ -398,11 +414,7 @@ class Schedule {
     do {
       workload = &workloads_[scheduler_.DrawInteger(0, workloads_.size() - 1)];
     } while (should_succeed && !workload->expected_rows);
-    const bool is_edited = options_.kind == ScheduleKind::kEdits;
-    if (is_edited) workload = &edited_workloads_.emplace_back(DuplicateSinks(*workload));
-    jobs_.push_back(std::make_unique<SimulatedJob>(cluster_, *workload,
-                                                   SimulatedJobOptions{std::to_string(jobs_.size()), input_end_time,
-                                                                       is_ordinary_, checkpoint_interval, is_edited}));
+    return *workload;
   }
 
   void OperateJobs() {
@@ -418,6 +430,8 @@ class Schedule {
   }
 
   void InjectFault(const FaultKind& kind, Duration duration) {
+    // The rows are independent of the nodes' clocks only while most of them are right.
+    if (options_.kind == ScheduleKind::kTiming && kind.name == "shift-clock") return;
     const int machine_index = DrawVictim(cluster_);
     spdlog::info("FAULT {} on machine {} for {} ms; the leader is on machine {}", kind.name, machine_index,
                  duration / 1ms, cluster_.FindLeaderMachine().value_or(-1));
@@ -455,7 +469,7 @@ class Schedule {
   }
 
   const std::vector<Workload>& workloads_;
-  std::deque<Workload> edited_workloads_;
+  std::deque<Workload> generated_workloads_;
   ScheduleOptions options_;
   bool is_ordinary_;
   Scheduler scheduler_;

@@ -29,6 +29,9 @@ enum class ScheduleKind {
   kLostBroker,
   // As kFaults, with edits that add, remove and replace queries of the running job (job_versions.h).
   kEdits,
+  // As kFaults, on generated topics with their own outages. The rows must also be those of the topics' logs without the
+  // job's overrides (timing_workload.h).
+  kTiming,
   // A transaction of the sink takes many checkpoint intervals, for the whole job. The job must end.
   kSlowSink,
   // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.

@@ -82,7 +82,8 @@ SimulatedJob::SimulatedJob(SimulatedCluster& cluster, const Workload& workload, 
   }
   if (options.is_edited) spec_.set_sql(DrawNextVersion(scheduler, workload.plan, ""));
   try {
-    CreatePlan(options, !options.is_ordinary && workload.expected_rows && scheduler.DrawChance(0.5));
+    CreatePlan(options,
+               workload.has_topics || (!options.is_ordinary && workload.expected_rows && scheduler.DrawChance(0.5)));
   } catch (const PlanError&) {
     CreatePlan(options, false);  // Some queries are refused over unbounded tables.
   }
@@ -98,6 +99,7 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
   const bool has_timestamps = is_live && (has_archive || scheduler.DrawChance(0.75));
   const bool is_punctual = has_timestamps && scheduler.DrawChance(0.25);
   JobConnectors connectors{.snapshot_store = std::make_shared<SnapshotStore>()};
+  if (workload_.has_topics) connectors.sources = workload_.connectors.sources;
   for (const auto& [table_index, table] : workload_.tables) {
     connectors.sources[table_index] =
         CreatePacedSource(table, scheduler, {options.input_end_time, is_live, has_timestamps, {}, is_punctual});
@@ -226,6 +228,17 @@ void SimulatedJob::CheckMarkers(const ReferenceInput& input, int table_index, co
   }
 }
 
+void SimulatedJob::CheckDeterminedRows(int table_index, std::vector<std::string> rows) {
+  std::vector<std::string> expected_rows = SinkRows(workload_.expected_rows.value())[table_index];
+  if (const std::optional<std::string>& prefix = workload_.undetermined_row_prefix) {
+    for (std::vector<std::string>* payloads : {&rows, &expected_rows})
+      std::erase_if(*payloads, [&](const std::string& row) { return row.starts_with(*prefix); });
+  }
+  if (rows == expected_rows) return;
+  RecordViolation(fmt::format("compared with a run without its overrides, sink '{}' has {}",
+                              workload_.plan.tables[table_index]->name, DescribeDifference(rows, expected_rows)));
+}
+
 void SimulatedJob::CheckOutcome() {
   const ReferenceInput input = GetReferenceInput();
   std::optional<SinkRows> expected_rows =
@@ -266,6 +279,7 @@ void SimulatedJob::CheckOutcome() {
       return RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,
                                          DescribeDifference(rows, (*expected_rows)[table_index])));
     }
+    if (workload_.has_topics) CheckDeterminedRows(table_index, rows);
     if (!is_updated) CheckMarkers(input, table_index, rows);
   }
 }

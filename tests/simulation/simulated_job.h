@@ -58,6 +58,7 @@ class SimulatedJob {
   void SubmitSpec(const proto::JobSpec& spec);
   void CheckRelease(uint64_t checkpoint_id);
   ReferenceInput GetReferenceInput();
+  void CheckDeterminedRows(int table_index, std::vector<std::string> rows);
   void CheckMarkers(const ReferenceInput& input, int table_index, const std::vector<std::string>& rows);
   void RecordViolation(const std::string& message);
 

@@ -21,6 +21,10 @@ struct Workload {
   JobConnectors connectors;
   std::map<int, RecordedTable> tables;
   std::optional<SinkRows> expected_rows;  // Absent if the job fails at run time.
+  // The sources are live topics, and `tables` is empty. `expected_rows` then hold whatever the job's overrides are,
+  // except for the rows with this prefix.
+  bool has_topics = false;
+  std::optional<std::string> undetermined_row_prefix;
 };
 
 // Throws PlanError if the job is refused, and JobError if its input cannot be read.

@@ -1,6 +1,5 @@
 """Checks that the input gives a cause for each recorded override."""
 
-import itertools
 import math
 from collections.abc import Iterator
 
@@ -10,7 +9,6 @@ from .record import InputPartition, Override, RunRecord
 MAX_PUNCTUAL_DELAY_MS = 800  # A record that becomes readable so long after its timestamp causes no override.
 # A record was unreadable for at most so much longer than the recorder knows: a sample interval and a timely response.
 MAX_SAMPLING_ERROR_MS = 240
-MIN_UNREACHABLE_MS = 3000  # A partition that is unreadable for so long lets other tables pass its own.
 
 
 def check_overrides(run: RunRecord) -> Iterator[str]:
@@ -28,7 +26,7 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
                 yield f"the pause ended before the step of {override}"
         elif override.kind == "pass_table":
             yield from check_table_pass(run, override)
-        elif override.kind != "ignore_timestamps" or not follows_backlog_gap(run, override):
+        else:
             yield f"the input gives no cause for {override}"
 
 
@@ -39,12 +37,7 @@ def get_step_time(override: Override) -> int:
 
 
 def check_clock_raise(run: RunRecord, override: Override) -> Iterator[str]:
-    """A record whose timestamp was ignored needs no cause for a raise up to its own tick."""
     partition = run.partitions[override.partition]
-    if is_timestamp_ignored(run, override.partition, override.offset) and (
-        get_step_time(override) <= partition.append_times[override.offset]
-    ):
-        return
     saves = (
         entry for entry, checkpoint in run.get_saves() if checkpoint.next_offsets[override.partition] > override.offset
     )
@@ -96,14 +89,10 @@ def list_unreadable_periods(partition: InputPartition) -> Iterator[tuple[int, in
 
 
 def check_table_pass(run: RunRecord, override: Override) -> Iterator[str]:
-    """Unless the table has an unreachable partition, a pass must delay no punctual record."""
+    """A pass must delay no punctual record."""
     assert override.delayed_step is not None, f"{override} has no delayed step"
     delayed_time = override.delayed_step["tick"] * TICK_INTERVAL_MS
     periods = [list(list_unreadable_periods(partition)) for partition in run.partitions]
-    if any(
-        start <= delayed_time <= end and end - start >= MIN_UNREACHABLE_MS for start, end in itertools.chain(*periods)
-    ):
-        return
     for partition, partition_periods in zip(run.partitions, periods, strict=True):
         for append_time, _ in partition.steps:
             if get_step_time(override) + TICK_INTERVAL_MS <= append_time < delayed_time and not any(
@@ -121,31 +110,9 @@ def check_idle_override(run: RunRecord, override: Override) -> Iterator[str]:
     # Before its first record, a partition is silent from the job's submission on, and its clock has no lower bound.
     has_previous_record = override.offset > 0
     start_time = period[0] if period and has_previous_record else run.log[0].absent_time
-    has_current_clock = has_previous_record and not is_timestamp_ignored(run, override.partition, override.offset - 1)
     if not period or append_time - start_time <= (run.settings.idle_timeout_ms / 2 or math.inf):
         yield f"the partition was not idle at {override}"
     elif get_step_time(override) > append_time + MAX_CONFIRMATION_AGE_MS + TICK_INTERVAL_MS:
         yield f"the record was appended at {append_time}, before the step of {override}"
-    elif has_current_clock and get_step_time(override) + TICK_INTERVAL_MS <= start_time:
+    elif has_previous_record and get_step_time(override) + TICK_INTERVAL_MS <= start_time:
         yield f"the previous record was appended at {start_time}, after the step of {override}"
-
-
-def is_timestamp_ignored(run: RunRecord, partition_index: int, offset: int) -> bool:
-    return any(
-        (other.kind, other.partition) == ("ignore_timestamps", partition_index)
-        and other.offset <= offset < other.offset + other.offset_count
-        for other in run.overrides
-    )
-
-
-def follows_backlog_gap(run: RunRecord, override: Override) -> bool:
-    """The broker's timestamps are right, so only the first one after a gap above the idle timeout may be ignored."""
-    partition = run.partitions[override.partition]
-    saved_offsets = {checkpoint.next_offsets[override.partition] for _, checkpoint in run.get_saves()}
-    for offset in range(override.offset, override.offset + override.offset_count):
-        # A clock that is restored directly after an ignored timestamp still lies before the gap.
-        gap_offsets = (offset, offset - 1) if offset in saved_offsets else (offset,)
-        gaps = (partition.gaps.get(gap_offset, (0, 0)) for gap_offset in gap_offsets)
-        if all(end - start <= (run.settings.idle_timeout_ms or math.inf) for start, end in gaps):
-            return False
-    return True

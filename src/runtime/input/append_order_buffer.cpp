@@ -220,30 +220,26 @@ std::optional<bool> AppendOrderBuffer::ShouldIgnoreTimestamp(const PendingChunk&
     }
   }
   if (successor_count < kSuccessorCount && awaits_successors) return {};
-  if (successor_count >= kMinSuccessorCount && earlier_count * 4 > successor_count) return true;
-
-  // Live, the partition would have been idle during the gap. Taking the record early lets the watermark pass as well.
-  const int64_t idle_timeout_ms = table_.is_bounded ? 0 : table_.watermark_options.idle_timeout_ms;
-  if (idle_timeout_ms == 0 || timestamp - std::max(clock_.time, last_gap_timestamp_) <= idle_timeout_ms) return false;
-  last_gap_timestamp_ = timestamp;
-  return true;
+  return successor_count >= kMinSuccessorCount && earlier_count * 4 > successor_count;
 }
 
 void AppendOrderBuffer::ReplayOverrides(int64_t offset) {
+  int64_t shift_ms = clock_.shift_ms;
   for (; !replayed_overrides_.empty(); replayed_overrides_ = replayed_overrides_.subspan(1)) {
     const WatermarkOverride& entry = replayed_overrides_.front();
-    if (entry.position > MakePosition(offset)) return;
+    if (entry.position > MakePosition(offset)) break;
     if (entry.kind == Kind::kRaiseClock) {
       min_key_ = std::max(min_key_, OrderKey{MakeStep(GetTick(entry.step))});
     } else if (entry.kind == Kind::kIgnoreTimestamps) {
       ignored_end_offset_ = std::max(ignored_end_offset_, GetOffset(entry.position) + entry.offset_count);
     } else if (entry.kind == Kind::kShiftTimestamps) {
-      clock_.shift_ms = entry.shift_ms;
+      shift_ms = entry.shift_ms;
     } else if (entry.kind == Kind::kAcceptWatermark &&
                (entry.position != last_acceptance_.position || entry.watermark > last_acceptance_.watermark)) {
       last_acceptance_ = entry;
     }
   }
+  if (shift_ms != clock_.shift_ms) SetShift(shift_ms, offset);
 }
 
 void AppendOrderBuffer::SetClock(int64_t time, int64_t offset) {
@@ -315,16 +311,15 @@ bool AppendOrderBuffer::ExceedsMaxLead(int64_t watermark) const {
 }
 
 // Returns whether `watermark` exceeds the maximum lead only because the clock is not the time of the record: the
-// timestamps after gaps were ignored, or they are far behind the event times, so that only the wall clock is a bound.
+// timestamps are far behind the event times, so that only the wall clock is a bound.
 bool AppendOrderBuffer::AcceptLead(const DecodedChunk& chunk, int64_t offset, int64_t watermark) {
   if (!table_.makes_timing_decisions) {
     ReplayOverrides(offset);
     return last_acceptance_.position == MakePosition(offset) && watermark <= last_acceptance_.watermark;
   }
   const int64_t max_lead_ms = table_.watermark_options.max_watermark_lead_ms;
-  int64_t record_time = std::max(clock_.time, last_gap_timestamp_);
-  if (ExceedsBy(watermark_, record_time, max_lead_ms)) record_time = chunk.arrival.wall_time_ms;
-  if (ExceedsBy(watermark, record_time, max_lead_ms)) return false;
+  if (!ExceedsBy(watermark_, clock_.time, max_lead_ms) || ExceedsBy(watermark, chunk.arrival.wall_time_ms, max_lead_ms))
+    return false;
   record_overrides_.push_back({Kind::kAcceptWatermark, partition_id_, MakePosition(offset), watermark});
   return true;
 }
@@ -348,10 +343,9 @@ bool AppendOrderBuffer::UpdateActivity(PartitionActivity activity, Duration now)
   const int64_t open_step = table_.last_cut.rank;
   const bool is_idle =
       step_end_overrides_.empty() ? state_.append->is_idle : step_end_overrides_.back().kind == Kind::kIdle;
-  const bool has_outage = activity != PartitionActivity::kUnknown && activity != PartitionActivity::kSilent;
-  if (is_idle && (row_count_ != 0 || has_outage)) {
+  if (is_idle && (row_count_ != 0 || activity == PartitionActivity::kAwaitsRecords)) {
     if (step_end_overrides_.empty()) {
-      ScheduleChange(Kind::kActive, open_step);
+      ScheduleActivity(Kind::kActive, open_step, now);
       min_idle_step_ = open_step + 1;
     } else {
       step_end_overrides_.pop_back();
@@ -360,18 +354,14 @@ bool AppendOrderBuffer::UpdateActivity(PartitionActivity activity, Duration now)
   if (input_state_ == InputState::kEnding) {
     input_state_ = InputState::kFinished;
     if (!table_.is_bounded) {
-      ScheduleIdleness(std::max(open_step, after_last_row_.rank), now);
+      ScheduleActivity(Kind::kIdle, std::max({open_step, after_last_row_.rank, min_idle_step_}), now);
     } else if (open_step > after_last_row_.rank) {
       ScheduleChange(Kind::kEndPartition, open_step);
     }
     return true;
   }
-  if (!is_idle && activity == PartitionActivity::kSilent && row_count_ == 0) ScheduleIdleness(open_step, now);
-  // An idle table follows the watermarks of others, so it can be passed only after a step has ended its idleness.
-  if (has_outage && activity != PartitionActivity::kRecovered && table_.is_idle) {
-    table_.clock_history.RecordClock(now, table_.GetStartTime(open_step));
-    if (RaiseClockPast(table_.GetStartTime(open_step))) return true;
-  }
+  if (!is_idle && activity == PartitionActivity::kSilent && row_count_ == 0)
+    ScheduleActivity(Kind::kIdle, std::max(open_step, min_idle_step_), now);
   return step_end_overrides_.size() != change_count;
 }
 
@@ -380,10 +370,9 @@ void AppendOrderBuffer::ScheduleChange(Kind kind, int64_t step) {
                              {.kind = kind, .partition_id = partition_id_, .position = state_.position, .step = step});
 }
 
-void AppendOrderBuffer::ScheduleIdleness(int64_t step, Duration now) {
-  step = std::max(step, min_idle_step_);
-  ScheduleChange(Kind::kIdle, step);
-  // Like a record, the change needs its step to end.
+// Like a record, the change needs its step to end, and no other table passes this one before that.
+void AppendOrderBuffer::ScheduleActivity(Kind kind, int64_t step, Duration now) {
+  ScheduleChange(kind, step);
   table_.clock_history.RecordClock(now, table_.GetStartTime(step));
 }
 

@@ -19,11 +19,8 @@ struct PartitionStep {
 
 enum class PartitionActivity {
   kUnknown,
-  kSilent,           // It has been confirmed empty after the idle timeout.
-  kUnreachable,      // For a long time, its records have been neither readable nor confirmed absent.
-  kRecovered,        // It was unreachable, which only a later read has revealed.
-  kUnwritable,       // It rejects writes. Its clock still follows the table's.
-  kOpenTransaction,  // Its unread records await a commit. Its clock still follows the table's.
+  kSilent,         // It has been confirmed empty after the idle timeout.
+  kAwaitsRecords,  // An outage or an open transaction may withhold records, or producers may retry after an outage.
 };
 
 // Divides one partition's records into runs of one step each (docs/equality.md, "Append order"). A record passes
@@ -109,7 +106,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
   size_t FindEnd(const Run& run, const OrderKey& cut) const;
   bool IsEmpty() const;
   void ScheduleChange(WatermarkOverride::Kind kind, int64_t step);
-  void ScheduleIdleness(int64_t step, Duration now);
+  void ScheduleActivity(WatermarkOverride::Kind kind, int64_t step, Duration now);
   void ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch);
 
   TableScanState& table_;
@@ -130,7 +127,6 @@ class AppendOrderBuffer final : public PartitionBuffer {
   OrderKey after_last_row_ = kFirstOrderKey;
   OrderKey raised_key_;  // The restored cut or the last raise. Cuts may reach it even if no record follows.
   OrderKey min_key_;     // Of the next record.
-  int64_t last_gap_timestamp_ = kMinClock;        // The last that was ignored because it followed a gap.
   Duration min_readable_time_ = Duration::min();  // Of the records since the last one that became readable late.
   int lag_score_ = 0;      // Rises with each raise of the clock, and falls with each punctual tick.
   int64_t min_idle_step_;  // Above the step of the last kActive, so that their order is unambiguous.

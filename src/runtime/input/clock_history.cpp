@@ -1,5 +1,7 @@
 #include "runtime/input/clock_history.h"
 
+#include <algorithm>
+
 namespace lockstep {
 
 void ClockHistory::RecordClock(Duration time, int64_t clock) {
@@ -13,7 +15,7 @@ int64_t ClockHistory::GetClockAt(Duration time) const {
   return later == clocks_.begin() ? TableClocks::kNoClock : std::prev(later)->second;
 }
 
-TableClocks ClockHistory::GetClocks(Duration settled_time) {
+TableClocks ClockHistory::GetClocks(Duration settled_time, Duration oldest_time) {
   TableClocks result;
   result.latest = GetClockAt(Duration::max());
   Duration time = settled_time;
@@ -21,7 +23,8 @@ TableClocks ClockHistory::GetClocks(Duration settled_time) {
     clock = GetClockAt(time);
     time -= TableClocks::kSampleInterval;
   }
-  DiscardClocksBefore(time);
+  result.oldest = GetClockAt(oldest_time);
+  DiscardClocksBefore(std::min(time, oldest_time));
   return result;
 }
 

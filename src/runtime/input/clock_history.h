@@ -13,8 +13,9 @@ class ClockHistory {
   // Calls can come in any order of `time`.
   void RecordClock(Duration time, int64_t clock);
 
-  // `settled_time` is the present minus the table's maximum append delay, and never decreases.
-  TableClocks GetClocks(Duration settled_time);
+  // `settled_time` is the present minus the table's maximum append delay, and `oldest_time` is that of
+  // TableClocks::oldest. Neither decreases.
+  TableClocks GetClocks(Duration settled_time, Duration oldest_time);
 
   int64_t GetClockAt(Duration time) const;
   void DiscardClocksBefore(Duration time);

@@ -54,7 +54,9 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
     return;
   }
   if (start.state.append) {
-    if (table.restarts_idleness) idleness_timer_.InterruptIdleness();
+    // Idleness ends with the option that allowed it.
+    const bool has_no_timeout = table.watermark_options.idle_timeout_ms == 0;
+    if (table.restarts_idleness || (start.state.append->is_idle && has_no_timeout)) idleness_timer_.InterruptIdleness();
     append_buffer_ = std::make_unique<AppendOrderBuffer>(start.state, table, replayed_overrides_);
     buffer_ = append_buffer_.get();
     backlog_detector_.emplace(start.state.position, buffer_->watermark());
@@ -180,11 +182,7 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
       read_delay_timer_.RecordEmptyRead(status, is_at_readable_end, unread_record_count, scheduler_.GetTime());
     }
     if ((caught_up_time || is_at_readable_end) && append_buffer_) append_buffer_->MarkCaughtUp();
-    if (caught_up_time && status == ReadStatus::kPending && append_buffer_) {
-      has_unreported_transaction_ = true;
-      // Other tables must not pass an idle table before a step has ended its idleness.
-      if (table_.is_idle) caught_up_time.reset();
-    }
+    has_unreported_transaction_ |= caught_up_time && status == ReadStatus::kPending && append_buffer_;
     caught_up_time_ = std::max(caught_up_time_, caught_up_time);
     if (caught_up_time && append_buffer_ && table_.can_gain_records) RaiseClock();
     if (caught_up_time && timestamp_buffer_ && status == ReadStatus::kCaughtUp)
@@ -287,16 +285,13 @@ bool PartitionInput::IsUnreachable(Duration now) const {
 
 void PartitionInput::UpdateActivity(Duration now) {
   if (!is_readable_ && running_read_count_ == 0) read_delay_timer_.RecordWait(now);
+  const bool has_past_outage = idleness_timer_.TakePastOutage();
+  const bool has_transaction = std::exchange(has_unreported_transaction_, false);
+  const bool is_unreachable = IsUnreachable(now);
+  if (is_unreachable) idleness_timer_.ResetSilence();
   PartitionActivity activity = PartitionActivity::kUnknown;
-  if (idleness_timer_.TakePastOutage()) {
-    activity = PartitionActivity::kRecovered;
-  } else if (IsUnreachable(now)) {
-    activity = PartitionActivity::kUnreachable;
-    idleness_timer_.ResetSilence();
-  } else if (idleness_timer_.IsUnwritable()) {
-    activity = PartitionActivity::kUnwritable;
-  } else if (std::exchange(has_unreported_transaction_, false)) {
-    activity = PartitionActivity::kOpenTransaction;
+  if (has_past_outage || has_transaction || is_unreachable || idleness_timer_.IsUnwritable()) {
+    activity = PartitionActivity::kAwaitsRecords;
   } else if (WasIdleAtLastRead() && !has_reader_signal_) {
     activity = PartitionActivity::kSilent;
   }

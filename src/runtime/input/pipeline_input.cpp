@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/input/partition_start.h"
+#include "runtime/input/pass_tracker.h"
 #include "runtime/input/step_report.h"
 #include "runtime/input/watermark_sampler.h"
 
@@ -52,6 +53,7 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
       has_cuts_(is_canonical_order_ || is_timestamp_order_),
       limits_local_rows_(!has_cuts_ && (graph.max_expansion_factor() > 1 || graph.HasDataDependentExpansion())),
       is_append_order_(is_canonical_order_ && graph.plan().pipelines[pipeline_index].is_append_order),
+      oldest_clock_age_(GetOldestClockAge(graph.plan(), graph.plan().pipelines[pipeline_index].group_id)),
       limits_(limits),
       scheduler_(scheduler) {
   std::map<int, int> sources_by_table;
@@ -116,7 +118,6 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   if (const TableProgress* progress =
           is_append_order_ ? FindTableProgress(restored_partitions, table_index) : nullptr) {
     last_cut_ = table.last_cut = progress->cut;
-    table.is_idle = progress->is_idle;
     table.restarts_idleness = progress->is_idle && !progress->propagates_idleness && table.makes_timing_decisions &&
                               graph.plan().options.skippable_tables.contains(table_index);
     // The open step must end even if no record follows.
@@ -282,20 +283,18 @@ bool PipelineInput::IsReady() {
 }
 
 // Node 0 reports after each event until an epoch is due, and a new report visits every partition.
-void PipelineInput::AddToReport(EpochReport& report) {
+void PipelineInput::AddToReport(EpochReport& report, Duration plan_time) {
   const Duration now = scheduler_.GetTime();
   if (!last_report_ || last_report_->batch_size != GetBatchSize() || now - last_report_->time > kMaxReportAge) {
     EpochReport own_report{std::vector<PipelineReport>(1)};
-    ComputeReport(own_report);
+    ComputeReport(own_report, plan_time);
     last_report_ = {std::move(own_report), GetBatchSize(), now};
   }
   report.flags |= last_report_->report.flags;
-  PipelineReport& pipeline = report.pipelines[pipeline_index_] = last_report_->report.pipelines.front();
-  Duration& age = pipeline.caught_up_age;
-  if (age != Duration::min() && age != Duration::max()) age += now - last_report_->time;
+  report.pipelines[pipeline_index_] = last_report_->report.pipelines.front();
 }
 
-void PipelineInput::ComputeReport(EpochReport& report) {
+void PipelineInput::ComputeReport(EpochReport& report, Duration plan_time) {
   PipelineReport& pipeline = report.pipelines.front();
   if (is_append_order_ && tables_.front().makes_timing_decisions) {
     const Duration now = scheduler_.GetTime();
@@ -318,26 +317,20 @@ void PipelineInput::ComputeReport(EpochReport& report) {
       pipeline.max_clock = std::max(pipeline.max_clock, entry.input->timestamp_buffer().clock());
     return;
   }
-  is_append_order_ ? ReportSteps(pipeline) : ReportIdleness(report);
+  is_append_order_ ? ReportSteps(pipeline, plan_time) : ReportIdleness(report);
 }
 
-void PipelineInput::ReportSteps(PipelineReport& report) {
+void PipelineInput::ReportSteps(PipelineReport& report, Duration plan_time) {
   const Duration now = scheduler_.GetTime();
   std::vector<const AppendOrderBuffer*> buffers;
   buffers.reserve(entries_.size());
   for (const Entry& entry : entries_) {
     buffers.push_back(&entry.input->append_buffer());
-    report.caught_up_age = std::max(report.caught_up_age, entry.input->GetCaughtUpAge(now));
+    report.caught_up_age = std::max(report.caught_up_age, entry.input->GetCaughtUpAge(plan_time));
   }
-  report.is_unreachable = !frontiers_.empty() && GetFrontier() <= last_cut_ &&
-                          entries_[frontiers_.begin()->second].input->IsUnreachable(now);
   report.steps = SummarizeSteps(buffers, last_cut_.rank, report.max_cut.rank);
-  // A raise moves a clock to the end of a tick, so a longer tick must wait longer to keep the same margin.
-  const WatermarkOptions& options = tables_.front().watermark_options;
-  const int64_t extra_delay_ms = std::max<int64_t>(options.tick_interval_ms - WatermarkOptions{}.tick_interval_ms, 0);
-  const std::chrono::milliseconds delay(
-      std::max(options.max_append_delay_ms + extra_delay_ms, options.tick_interval_ms));
-  report.clocks = tables_.front().clock_history.GetClocks(now - delay);
+  const Duration settled_time = now - GetSettlingDelay(tables_.front().watermark_options);
+  report.clocks = tables_.front().clock_history.GetClocks(settled_time, now - oldest_clock_age_);
   // A clock that changes within its tick is no progress.
   for (int64_t& clock : report.clocks.settled) {
     if (clock != TableClocks::kNoClock) clock = tables_.front().GetStartTime(tables_.front().GetFirstStep(clock));
@@ -444,9 +437,6 @@ void PipelineInput::ApplyCut(const PipelinePlan& pipeline, std::map<int, TableEp
     const TableWatermarks& own = pipeline.tables.at(table.index_in_pipeline);
     if (own.proposed != kMaxWatermark) table.proposed.watermark = std::max(table.proposed.watermark, own.proposed);
     table.min_watermark = std::max(cut.rank, own.effective);
-  }
-  for (const StepSummary& summary : pipeline.steps) {
-    if (summary.step < cut.rank) tables_.front().is_idle = summary.IsIdle();
   }
   const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
   samples_.RemoveBelow(local_cut);

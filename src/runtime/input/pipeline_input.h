@@ -46,8 +46,8 @@ class PipelineInput {
   // Whether the buffer is full and a cut can take half a batch from it, or all that it can get without waiting.
   bool HasBacklog();
 
-  // Adds this pipeline's entry and flags to `report`.
-  void AddToReport(EpochReport& report);
+  // Adds this pipeline's entry and flags to `report`. `plan_time` is the arrival of the last plan.
+  void AddToReport(EpochReport& report, Duration plan_time);
 
   // Adds the rows of the epoch to `tables`, by the index of their SourceStep. Returns the rank of the cut, which
   // in watermark order is the watermark after them.
@@ -92,8 +92,8 @@ class PipelineInput {
   std::optional<size_t> FindRequiredRead();           // Returns the index of an entry that the next cut waits for.
   bool IsFarAhead(const Entry& entry) const;          // It must be readable.
   const PartitionInput* FindWatermarkHolder() const;  // nullptr if all are idle.
-  void ComputeReport(EpochReport& report);
-  void ReportSteps(PipelineReport& report);
+  void ComputeReport(EpochReport& report, Duration plan_time);
+  void ReportSteps(PipelineReport& report, Duration plan_time);
   void ReportIdleness(EpochReport& report) const;
   void SampleNewRows(Entry& entry);
   size_t ChooseSampleStride() const;
@@ -107,6 +107,7 @@ class PipelineInput {
   const bool has_cuts_;            // In either order. Without cuts, every epoch takes all buffered rows.
   const bool limits_local_rows_;   // Unless this is set: rows expand, so that one chunk can be too much for an epoch.
   const bool is_append_order_;     // It then has cuts and one table.
+  const Duration oldest_clock_age_;
   Limits limits_;
   TaskScheduler& scheduler_;
   std::deque<TableScanState> tables_;

@@ -8,9 +8,6 @@
 namespace lockstep {
 namespace {
 
-// A table that keeps receiving records is passed only if its clock is this far behind that of another.
-constexpr int64_t kMaxClockLagMs = 5000;
-
 // A stored pass that is further ahead of the wall time has not come from an append timestamp.
 constexpr int64_t kMaxPassLeadMs = 5000;
 
@@ -93,8 +90,8 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   const Source& source = *graph.plan().connectors.sources.at(table_index);
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   tick_interval_ms_ = source.GetWatermarkOptions().tick_interval_ms;
-  Table& table =
-      tables_[table_index] = {table_index, step.pipeline_index, source_index, !source.HasDeterministicOutliers()};
+  Table& table = tables_[table_index] = {table_index, step.pipeline_index, source_index};
+  pass_tracker_.AddTable(graph.plan(), step.pipeline_index, source);
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   table.progress.legacy_clock = ChooseLegacyClock(restored_partitions, replayed_overrides, table_index);
   table.clock_rule = {source.GetWatermarkOptions().order != ScanOrder::kInherited, tick_interval_ms_,
@@ -121,7 +118,8 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   std::ranges::sort(table.replayed_passes, {}, GetFirstKey);
 }
 
-void StepMerger::AlignCuts(EpochReport& report) const {
+void StepMerger::AlignCuts(EpochReport& report, Duration plan_time, Duration now) {
+  pass_tracker_.RecordReport(report, plan_time, now);
   MergeKey least_key{kMaxWatermark, kMaxWatermark};
   for (const auto& [table_index, table] : tables_) {
     OrderKey& cut = report.pipelines[table.pipeline_index].max_cut;
@@ -139,33 +137,12 @@ void StepMerger::AlignCuts(EpochReport& report) const {
       pipeline.max_cut =
           std::clamp(FindCut(least_key, table_index, pipeline.delayed_step), table.progress.cut, own_cut);
     }
-    if (table.can_be_passed && pipeline.max_cut == own_cut) {
-      pipeline.delayed_step = std::max(pipeline.delayed_step, ChooseDelayedStep(table, report));
-    }
+    if (pipeline.max_cut != own_cut) continue;
+    const TableProgress& progress = table.progress;
+    pipeline.delayed_step =
+        std::max(progress.delayed_step,
+                 pass_tracker_.FindDelayedStep(table.pipeline_index, progress.cut, own_cut, progress.is_idle));
   }
-}
-
-int64_t StepMerger::GetStepAfter(int64_t clock) const {
-  return clock == TableClocks::kNoClock ? kMinWatermark : MakeStep(FloorDivide(clock, tick_interval_ms_) + 1);
-}
-
-int64_t StepMerger::ChooseDelayedStep(const Table& table, const EpochReport& report) const {
-  const PipelineReport& own = report.pipelines[table.pipeline_index];
-  if (own.caught_up_age == Duration::min()) return kMinWatermark;  // All its records are buffered.
-  // As in Flink, an unreachable table holds its watermark but not the records of other tables.
-  const bool is_unreachable = own.is_unreachable && !table.progress.is_idle && !replays_overrides_;
-  const Duration age = is_unreachable ? Duration{} : own.caught_up_age;
-  int64_t clock = TableClocks::kNoClock;
-  for (const auto& [table_index, other] : tables_) {
-    if (&other == &table) continue;
-    clock = std::max(clock, report.pipelines[other.pipeline_index].clocks.GetSettledClock(age));
-  }
-  // A table whose own steps are about to end is not passed, so that punctual records cause no override.
-  const bool is_drained = own.max_cut.rank >= GetStepAfter(own.clocks.latest);
-  const bool is_lagging = own.clocks.settled.back() != TableClocks::kNoClock &&
-                          own.max_cut.rank >= GetStepAfter(own.clocks.settled.back()) &&
-                          own.clocks.latest + kMaxClockLagMs < clock;
-  return is_unreachable || is_drained || is_lagging ? GetStepAfter(clock) : kMinWatermark;
 }
 
 void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epochs, std::vector<int64_t>& watermarks) {
@@ -271,8 +248,9 @@ void StepMerger::RecordPass(Table& table, int64_t step, std::map<int, TableEpoch
 void StepMerger::ResetFuturePasses(int64_t wall_time_ms, std::map<int, TableEpoch>& epochs) {
   bool has_future_pass = false;
   for (auto& [table_index, table] : tables_) {
-    has_future_pass |= std::exchange(table.progress.has_legacy_passes, false) &&
-                       table.progress.delayed_step > GetStepAfter(wall_time_ms + kMaxPassLeadMs);
+    has_future_pass |=
+        std::exchange(table.progress.has_legacy_passes, false) &&
+        GetTick(table.progress.delayed_step) > FloorDivide(wall_time_ms + kMaxPassLeadMs, tick_interval_ms_) + 1;
   }
   if (!has_future_pass || replays_overrides_) return;
   for (auto& [table_index, table] : tables_) {

@@ -6,6 +6,7 @@
 
 #include "runtime/execution/dataflow_graph.h"
 #include "runtime/input/partition_buffer.h"
+#include "runtime/input/pass_tracker.h"
 
 namespace lockstep {
 
@@ -19,8 +20,8 @@ class StepMerger {
                                            const std::vector<PartitionState>& restored_partitions, int node_index);
 
   // On node 0, with the whole cluster's report: lowers the tables' cuts to one point of the merged order, and passes
-  // the quiet tables that hold it.
-  void AlignCuts(EpochReport& report) const;
+  // the quiet tables that hold it. See PassTracker::RecordReport for the times.
+  void AlignCuts(EpochReport& report, Duration plan_time, Duration now);
 
   // Gives the slices in `epochs` their step numbers and watermarks, and copies them to the table's other SourceSteps.
   // Sets the `watermarks` after the epoch. Both are by the index of the SourceStep.
@@ -34,7 +35,6 @@ class StepMerger {
     int table_index = 0;
     int pipeline_index = 0;
     int source_index = 0;  // Of the SourceStep that reads it.
-    bool can_be_passed = false;
     TableProgress progress;
     TableClockRule clock_rule;
     std::deque<WatermarkOverride> replayed_passes;
@@ -56,8 +56,6 @@ class StepMerger {
   };
 
   void AddSource(const DataflowGraph& graph, int source_index, const std::vector<PartitionState>& restored_partitions);
-  int64_t GetStepAfter(int64_t clock) const;
-  int64_t ChooseDelayedStep(const Table& table, const EpochReport& report) const;
   void MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& epochs);
   void LabelSlices(const Table& table, std::span<const StepSummary> steps, std::span<const int64_t> step_numbers,
                    std::map<int, TableEpoch>& epochs) const;
@@ -78,6 +76,7 @@ class StepMerger {
   int64_t next_step_number_ = int64_t{1} << 60;
   std::map<int, Table> tables_;  // By table index.
   std::vector<Output> outputs_;
+  PassTracker pass_tracker_;
 };
 
 }  // namespace lockstep

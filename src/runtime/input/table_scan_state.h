@@ -37,7 +37,6 @@ struct TableScanState {
 
   // Only in append order.
   TableClockRule clock_rule;
-  bool is_idle = false;  // At the end of the last step before `last_cut`.
   bool has_reported_ambiguous_backlog = false;
   // The table was already idle when it gained an operator that skips it. Only the start of an idle period can record
   // kPropagateIdleness, so its partitions become active for one step.

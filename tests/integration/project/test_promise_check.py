@@ -58,8 +58,6 @@ def make_record():
         overrides=[
             Override(1, 13, "idle", {"tick": 60, "index": 0}),
             Override(1, 13, "active", {"tick": 135, "index": 0}),
-            Override(1, 13, "ignore_timestamps", offset_count=1),
-            Override(1, 13, "raise_clock", {"tick": 135, "index": 0}),
         ],
         faults=[Fault(22_000, "power loss", "first")],
     )
@@ -134,8 +132,14 @@ ALTERATIONS = {
     "idleness_through_stall": ("overrides", extend_idleness_through_stall),
     "false_clock_raise": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "raise_clock"))),
     "late_reactivation": ("overrides", lambda run, _: run.overrides[1].step.update(tick=142)),
-    "ignored_punctual_timestamp": ("overrides", lambda run, _: setattr(run.overrides[2], "offset_count", 2)),
-    "excessive_clock_raise": ("overrides", lambda run, _: run.overrides[3].step.update(tick=142)),
+    "ignored_punctual_timestamp": (
+        "overrides",
+        lambda run, _: run.overrides.append(Override(1, 13, "ignore_timestamps", offset_count=1)),
+    ),
+    "excessive_clock_raise": (
+        "overrides",
+        lambda run, _: run.overrides.append(Override(1, 13, "raise_clock", {"tick": 142, "index": 0})),
+    ),
     "unaccepted_edit": ("edits", lambda run, _: setattr(run.settings, "edit_count", 1)),
     "falling_marker": ("completeness", lambda _, sink: sink.markers.append(Marker(36_000, [6], 11_000))),
     "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
@@ -232,7 +236,7 @@ def test_clock_may_be_raised_for_a_record_that_an_outage_left_unread(append_time
     run.partitions[1].outages = [Outage(*fields) for fields in outages]
     for entry in run.log[:2]:
         entry.checkpoint.next_offsets[1] = 11
-    run.overrides[3] = Override(1, 11, "raise_clock", {"tick": tick, "index": 0})
+    run.overrides.append(Override(1, 11, "raise_clock", {"tick": tick, "index": 0}))
     assert (list(check_overrides(run)) == []) == is_allowed
 
 
@@ -287,11 +291,11 @@ def test_planted_raise_is_rejected_if_a_checkpoint_had_the_record_during_the_out
         pytest.param(106, None, False, id="punctual_record"),
         pytest.param(106, (0, 20_900, 21_900), True, id="record_in_an_outage"),
         pytest.param(106, (1, 20_900, 21_900), False, id="short_outage_of_another_partition"),
-        pytest.param(120, (1, 20_000, 24_000), True, id="unreachable_partition"),
+        pytest.param(120, (1, 20_000, 24_000), False, id="unreachable_partition"),
         pytest.param(122, (1, 20_000, 24_000), False, id="after_the_outage"),
     ],
 )
-def test_table_is_passed_only_while_it_is_quiet_or_unreachable(delayed_tick, outage, is_allowed):
+def test_table_is_passed_only_while_it_is_quiet(delayed_tick, outage, is_allowed):
     run, _ = make_record()
     if outage:
         run.partitions[outage[0]].outages = [Outage(*outage[1:], 0, 0)]
@@ -365,14 +369,6 @@ def test_saved_row_beyond_the_last_marker_must_arrive():
     run, sink = make_record()
     run.log[-1].checkpoint.row_counts["counts"] += 1
     assert check_record(run, [sink]).get_failed_checks() == {"durability", "recovery_time"}
-
-
-def test_timestamp_may_be_ignored_again_after_a_restore():
-    run, sink = make_record()
-    run.overrides[2].offset_count = 2
-    run.log.insert(2, make_save(29_000, 2, 23_000, 2))
-    set_offsets(run.log[2], [29, 14])
-    assert check_record(run, [sink]).examples == []
 
 
 def test_bounded_job_may_leave_no_part_and_no_override():

@@ -240,12 +240,15 @@ def test_join_does_not_change_a_query_on_a_table_that_has_an_outage(create_event
     assert read_committed_rows(backfill / "output") == read_committed_rows(live / "output")
 
 
-def test_unreachable_table_does_not_delay_another_query(create_event_topic, tmp_path):
+def test_unreachable_table_does_not_delay_a_query_with_its_own_read(create_event_topic, tmp_path):
+    """The hint declares a copy of the table, which does not meet the unreachable one."""
+    own_read = "WITH own_events AS (SELECT * FROM events /*+ OPTIONS('scan.order' = 'append') */) "
     events = create_event_topic(2)
     with KafkaCluster(tmp_path / "kafka") as other_kafka, KafkaDriver(other_kafka.get_bootstrap_servers()) as driver:
         others = TimedTopic(other_kafka, driver, 1)
         idle = {"scan.watermark.idle-timeout": "300 ms"}
-        queries = {"results": format_count_query(), "totals": UNION_QUERY}
+        count_query = own_read + format_count_query().replace("TABLE events", "TABLE own_events")
+        queries = {"results": count_query, "totals": UNION_QUERY}
         write_two_table_job(tmp_path, events.options, others.options | idle, queries)
         others.produce_now([0], [0])
         events.produce_now([0, 1], range(22))
@@ -262,7 +265,7 @@ def test_unreachable_table_does_not_delay_another_query(create_event_topic, tmp_
             job.wait_for_committed_events(120)
             other_kafka.start_all()
             others.produce_now([0], range(22, 62))
-            assert job.wait_for_input(2 * 62 + 41)["late_rows"] == 0
+            assert job.wait_for_input(4 * 62 + 41)["late_rows"] == 0
             job.wait_until(lambda: count_rows(tmp_path, "totals") == 12, "the union to resume")
             job.stop()
         verify_job(tmp_path)
@@ -496,4 +499,15 @@ def test_resume_keeps_the_clock_of_records_without_rows(tmp_path, record_without
             job.stop()
     run_lockstep(tmp_path, "run", "job.sql")
     assert read_audit(tmp_path, "--overrides") == []
+    verify_job(tmp_path)
+
+
+def test_backfill_stores_the_shifts_that_it_replays(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    topic.produce(make_backlog([0, 1], range(30)))
+    write_event_job(tmp_path, topic.options | BOUNDED)
+    shift = {"kind": "shift_timestamps", "table": "events", "partition": 1, "offset": 5, "shift_ms": 7000}
+    (tmp_path / "overrides.jsonl").write_text(json.dumps(shift) + "\n")
+    run_lockstep(tmp_path, "run", "job.sql", "--overrides", "overrides.jsonl")
+    assert read_audit(tmp_path, "--overrides") == [shift | {"row": 0}]
     verify_job(tmp_path)
