@@ -1,5 +1,7 @@
 #include "audit/replaced_rows.h"
 
+#include <algorithm>
+#include <optional>
 #include <set>
 
 #include "common/bytes.h"
@@ -12,52 +14,63 @@ constexpr size_t kSortBytes = size_t{64} << 20;
 
 }  // namespace
 
-std::vector<bool> FindReplacedRows(RecordSpool& expected_rows, RecordSpool& committed_rows,
-                                   const std::function<std::string(std::string_view row)>& extract_key) {
-  constexpr uint64_t kCommittedIndex = UINT64_MAX;
-  // The rows of a key are sorted by descending index, so its committed rows come first.
+void MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, const ReplacementRule& rule,
+                          const std::vector<std::vector<bool>*>& flag_lists) {
+  // The rows of a key are sorted by descending index, so these come first.
+  constexpr uint64_t kLaterIndex = UINT64_MAX;
+  constexpr uint64_t kConcurrentIndex = kLaterIndex - 1;
   RecordSorter sorter(kSortBytes);
   const auto add_row = [&](std::string_view row, uint64_t row_index) {
     std::string record;
     ByteWriter writer(record);
-    writer.WriteString(extract_key(row));
+    writer.WriteString(rule.extract_key(row));
     writer.Write(__builtin_bswap64(~row_index));
     sorter.Add(record.append(row));
   };
   uint64_t row_count = 0;
   expected_rows.Scan([&](std::string_view row) { add_row(row, row_count++); });
-  committed_rows.Scan([&](std::string_view row) { add_row(row, kCommittedIndex); });
+  later_rows.Scan([&](std::string_view row) { add_row(row, kLaterIndex); });
+  if (rule.scan_concurrent_rows)
+    rule.scan_concurrent_rows([&](std::string_view row) { add_row(row, kConcurrentIndex); });
 
-  std::vector<bool> is_replaced(row_count);
   std::string key;
-  std::set<std::string, std::less<>> committed_key_rows;
-  bool has_later_committed_row = false;
+  std::set<std::string, std::less<>> later_key_rows;
+  std::optional<uint64_t> last_index;  // Of the key's last row that is among those.
   std::move(sorter).Finish([&](std::string_view record) {
     ByteReader reader(record);
     if (const std::string_view next_key = reader.ReadString(); next_key != key) {
       key = next_key;
-      committed_key_rows.clear();
-      has_later_committed_row = false;
+      later_key_rows.clear();
+      last_index.reset();
     }
     const uint64_t row_index = ~__builtin_bswap64(reader.Read<uint64_t>());
-    if (row_index == kCommittedIndex) {
-      committed_key_rows.emplace(reader.remaining());
-    } else {
-      is_replaced[row_index] = has_later_committed_row;
-      has_later_committed_row |= committed_key_rows.contains(reader.remaining());
+    const std::string_view row = reader.remaining();
+    if (row_index == kLaterIndex) {
+      later_key_rows.emplace(row);
+      return;
     }
+    const auto has_later_window = [&](const std::string& later_row) { return rule.has_later_window(later_row, row); };
+    if (row_index < row_count &&
+        (last_index || (rule.has_later_window && std::ranges::any_of(later_key_rows, has_later_window)))) {
+      for (std::vector<bool>* flags : flag_lists) {
+        if (flags->at(row_index) && last_index && *last_index < row_count) flags->at(*last_index) = true;
+        flags->at(row_index) = false;
+      }
+    }
+    if (!last_index && later_key_rows.contains(row)) last_index = row_index;
   });
-  return is_replaced;
 }
 
-void ScanLastRows(const Sink& sink, const std::function<void(const AttributedRowConsumer&)>& scan_rows,
-                  const AttributedRowConsumer& consume) {
+void ScanLastRows(const Sink& sink, const AttributedRowConsumer& consume_last,
+                  const AttributedRowConsumer& consume_each) {
   RecordSorter sorter(kSortBytes);
   uint64_t row_count = 0;
-  scan_rows([&](std::string_view payload, std::string_view attributes) {
+  sink.GetReader().ReadKeyedRows([&](std::string_view payload, std::string_view attributes, int64_t sequence) {
+    if (consume_each) consume_each(payload, attributes);
     std::string record;
     ByteWriter writer(record);
     writer.WriteString(sink.GetProperties().extract_primary_key(payload, attributes));
+    writer.Write(__builtin_bswap64(static_cast<uint64_t>(sequence) ^ INT64_MAX));
     writer.Write(__builtin_bswap64(~row_count++));
     writer.WriteString(payload);
     sorter.Add(record.append(attributes));
@@ -69,8 +82,9 @@ void ScanLastRows(const Sink& sink, const std::function<void(const AttributedRow
     if (key == last_key) return;
     last_key = key;
     reader.Read<uint64_t>();
+    reader.Read<uint64_t>();
     const std::string_view payload = reader.ReadString();
-    if (!reader.remaining().starts_with(kTombstoneAttribute)) consume(payload, reader.remaining());
+    if (!reader.remaining().starts_with(kTombstoneAttribute)) consume_last(payload, reader.remaining());
   });
 }
 

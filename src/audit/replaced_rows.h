@@ -7,17 +7,29 @@
 #include "audit/record_spool.h"
 #include "connectors/sink.h"
 #include "connectors/sink_reader.h"
+#include "reference/driver/row_comparison.h"
 
+// A sink with SinkProperties::extract_primary_key stands for a table of each key's last row. Once a checkpoint is
+// published, that row is the reference's last one for the key. Whether the sink still has the earlier rows depends on
+// its destination. The functions sort in temporary files.
 namespace lockstep {
 
-// For a sink that keeps the last row of each key: returns, for each of `expected_rows`, whether a later one with its
-// key is among `committed_rows`.
-std::vector<bool> FindReplacedRows(RecordSpool& expected_rows, RecordSpool& committed_rows,
-                                   const std::function<std::string(std::string_view row)>& extract_key);
+struct ReplacementRule {
+  std::function<std::string(std::string_view row)> extract_key;
+  // Optional, for a later row that need not be among the expected ones: whether it has a later window than `row`.
+  std::function<bool(std::string_view later_row, std::string_view row)> has_later_window;
+  // Optional: the rows of other queries, any of which may follow all expected rows of its key.
+  RowScanner scan_concurrent_rows;
+};
 
-// For a sink with SinkProperties::extract_primary_key: passes to `consume` the last row of each key among those that
-// `scan_rows` gives, unless that row is a tombstone. It sorts them in temporary files.
-void ScanLastRows(const Sink& sink, const std::function<void(const AttributedRowConsumer&)>& scan_rows,
-                  const AttributedRowConsumer& consume);
+// Each of `flag_lists` marks some of `expected_rows`. Where one of `later_rows` has the key of a marked row and follows
+// it, the mark moves to that row, or is removed if that is not among `expected_rows`.
+void MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, const ReplacementRule& rule,
+                          const std::vector<std::vector<bool>*>& flag_lists);
+
+// Reads `sink` once. Passes each row to `consume_each`, if that is set, and then the last row of each key to
+// `consume_last`, unless that row is a tombstone.
+void ScanLastRows(const Sink& sink, const AttributedRowConsumer& consume_last,
+                  const AttributedRowConsumer& consume_each = nullptr);
 
 }  // namespace lockstep

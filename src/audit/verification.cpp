@@ -24,7 +24,9 @@
 #include "checkpoint/sink_destinations.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/scan_scope.h"
+#include "connectors/sink_partitioner.h"
 #include "connectors/sink_reader.h"
+#include "job_change/due_results.h"
 #include "job_change/former_versions.h"
 #include "job_change/query_change.h"
 #include "plan/connector_traits.h"
@@ -38,16 +40,28 @@ namespace {
 struct ExpectedRows {
   RecordSpool rows;
   std::string payload_prefix;
-  std::vector<bool> is_required;  // For each row: it must be visible.
-  std::vector<bool> is_saved;     // For each row: it must be visible or await its publication.
+  std::vector<bool> is_required;       // For each row: it must be visible.
+  std::vector<bool> is_saved;          // For each row: it must be visible or await its publication.
+  std::vector<bool> is_required_last;  // For each row, or empty: it must be the last visible one of its key.
+  std::vector<bool> is_skipped;  // For each row of the reference, or empty: the sink withholds it, so `rows` lacks it.
   int64_t override_dependent_result_count = 0;
+
+  std::vector<bool> RemoveSkippedFlags(const std::vector<bool>& reference_flags) const {
+    std::vector<bool> flags;
+    for (size_t index = 0; index < reference_flags.size(); ++index) {
+      if (is_skipped.empty() || !is_skipped.at(index)) flags.push_back(reference_flags[index]);
+    }
+    return flags;
+  }
 };
 
 struct SinkRows {
   SinkVerification result;
   RecordSpool committed_rows;
-  bool has_only_last_rows = false;  // Of each key, although the destination may have the earlier ones too.
-  RecordSpool unpublished_rows;     // Some may be among the committed ones too.
+  std::optional<RecordSpool> last_rows;  // Of each key, also outside the scope, if a query replaces rows.
+  bool has_replaced_rows = false;        // `committed_rows` must have the earlier rows of a key too.
+  bool has_expected_rows = false;        // The reference has emitted some in the scope.
+  RecordSpool unpublished_rows;          // Some may be among the committed ones too.
   std::vector<int> query_indexes;
   std::map<int, std::string> nested_directories;  // By table index. See SinkReader::FindSharedDirectory.
 
@@ -61,16 +75,42 @@ bool IsFullyPublished(const StoredJob& job) {
   return job.record.is_drained() || job.record.state() == proto::JobRecord::FINISHED;
 }
 
-// With a TTL, an updating operator buffers the rows of a union to order them. A checkpoint does not wait for that
-// buffer to drain, but a stop does.
+// Whether the query emits each row when a record arrives, and none at a watermark.
+bool IsDrivenByRecords(const LogicalNode& node) {
+  return (!IsStateful(node) || IsUpdatingNode(node) || DeduplicatesByArrival(node) ||
+          HasOperation<RegularJoinNode>(node)) &&
+         std::ranges::all_of(node.inputs, [](const LogicalNodePtr& input) { return IsDrivenByRecords(*input); });
+}
+
+// For such a query. A checkpoint does not wait for the rows between two operators, for the matches of a join, or for
+// the rows of a union that are buffered to order them. A stop does.
 bool CanSaveUnappliedRows(const Query& query) {
-  return GetStateTtl(SkipCalcs(*query.root)) != 0 && CollectScans(*query.root).size() > 1;
+  const LogicalNode& node = SkipCalcs(*query.root);
+  if (!IsStateful(node) || HasOperation<RegularJoinNode>(node)) return ContainsStatefulNode(node);
+  return ContainsStatefulNode(*node.inputs.front()) ||
+         ((GetStateTtl(node) != 0 || DeduplicatesByArrival(node)) && CollectScans(node).size() > 1);
+}
+
+// Whether the checkpoint has no such rows, so that a stop could have ended with it. False if that is unknown.
+bool HasAppliedAllRows(ObjectStore& store, const proto::Manifest& manifest) {
+  try {
+    return std::ranges::none_of(manifest.parts(),
+                                [&](const auto& part) { return NeedsDraining(ReadPartIndex(store, part)); });
+  } catch (const JobError&) {
+    return false;  // A running job deletes the parts once it has a later checkpoint.
+  }
+}
+
+bool ReplacesRows(const Sink& connector, const Query& query) {
+  return connector.GetProperties().extract_primary_key && query.NeedsOrderedPublication();
 }
 
 // The attributes have no line feed, so the last one separates them from the payload.
 std::string JoinRow(std::string_view payload, std::string_view attributes) {
   return fmt::format("{}\n{}", payload, attributes);
 }
+
+std::string_view GetPayload(std::string_view row) { return row.substr(0, row.rfind('\n')); }
 
 std::vector<DifferingRow> RemoveSeparators(std::vector<DifferingRow> examples) {
   for (DifferingRow& example : examples) example.row.erase(example.row.rfind('\n'), 1);
@@ -190,6 +230,20 @@ void ReadCommittedRows(const JobConnectors& connectors, int table_index,
   }
 }
 
+// Which changes an updating query publishes depends on the checkpoints, so only its last rows are compared.
+void ReadKeyedSink(const Sink& connector, const std::vector<Query>& queries, const AttributedRowConsumer& consume,
+                   SinkRows& sink) {
+  const bool is_updated =
+      std::ranges::any_of(sink.query_indexes, [&](int index) { return HasUpdatingResult(*queries[index].root); });
+  const AttributedRowConsumer append_last_row = CreateSpoolWriter(sink.last_rows.emplace(), {});
+  const auto consume_last_row = [&](std::string_view payload, std::string_view attributes) {
+    append_last_row(payload, attributes);
+    if (is_updated) consume(payload, attributes);
+  };
+  ScanLastRows(connector, consume_last_row, is_updated ? AttributedRowConsumer() : consume);
+  sink.has_replaced_rows = !is_updated && connector.GetReader().KeepsReplacedRows();
+}
+
 // The marker is read before the rows, so it promises none that became visible after them. The rows are read in the
 // order in which they move, from the store to the sink's consumers, so none escapes.
 std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, const StoredJob& job,
@@ -245,18 +299,13 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
       }
       table_indexes.erase("");
       const ReconciliationLog log(store, job.record.job_id(), table_index);
-      const auto is_updating = [&](int query_index) { return HasUpdatingResult(*queries[query_index].root); };
-      if (std::ranges::any_of(sink.query_indexes, is_updating)) {
-        const Sink& connector = *plan.connectors.sinks.at(table_index);
-        sink.has_only_last_rows = true;
-        return ScanLastRows(connector,
-                            std::bind_front(&SinkReader::ReadCommittedWithAttributes, &connector.GetReader()),
-                            CreateSpoolWriter(sink.committed_rows, scope));
-      }
-      ReadCommittedRows(
-          plan.connectors, table_index, table_indexes,
-          OmitReconciledRows(log, *plan.connectors.sinks.at(table_index), CreateSpoolWriter(sink.committed_rows, scope),
-                             CreateSpoolWriter(sink.committed_rows, {})));
+      const Sink& connector = *plan.connectors.sinks.at(table_index);
+      const AttributedRowConsumer consume = OmitReconciledRows(
+          log, connector, CreateSpoolWriter(sink.committed_rows, scope), CreateSpoolWriter(sink.committed_rows, {}));
+      const auto replaces_rows = [&](int query_index) { return ReplacesRows(connector, queries[query_index]); };
+      if (std::ranges::any_of(sink.query_indexes, replaces_rows))
+        return ReadKeyedSink(connector, queries, consume, sink);
+      ReadCommittedRows(plan.connectors, table_index, table_indexes, consume);
     };
     reads.push_back(asio::post(threads, asio::use_future(read_rows)));
   }
@@ -335,7 +384,7 @@ struct ReplayPass {
   bool is_sampled = false;
   uint32_t scan_scope = 0;
   std::map<int, std::string> record_skips;  // See FindEffectiveSkips.
-  bool stops_at_cut = false;                // Later input would replace rows.
+  bool stops_at_cut = false;                // Later input would replace rows, or add required ones.
   uint64_t last_checkpoint_id = 0;          // Of a former version, which later records could fail.
 
   auto operator<=>(const ReplayPass& other) const = default;
@@ -355,6 +404,18 @@ void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& pl
   if (range.start && std::ranges::none_of(options.inputs, is_ambiguous)) SetStarts(*range.start, options);
 }
 
+// Returns ReferenceOptions::saved_positions for the queries of `pass`.
+std::map<int64_t, int64_t> GetSavedPositions(proto::Manifest manifest, const ReplayPass& pass) {
+  KeepScopePositions(pass.scan_scope, manifest);
+  std::map<int64_t, int64_t> positions;
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.is_ordered() == pass.is_unordered) continue;
+    positions[MakePartitionId(progress.table_index(), progress.partition_index())] =
+        progress.is_finished() ? kNoStopPosition : progress.position();
+  }
+  return positions;
+}
+
 // Each pass maps its queries' indexes to their keys in `sinks`.
 std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                                             const std::map<int, SinkRows>& sinks,
@@ -369,7 +430,8 @@ std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& 
                       scope.scan_filters.contains(query_index),
                       FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
       pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope);
-      pass.stops_at_cut = HasUpdatingResult(*plan.logical_plan.queries[query_index].root);
+      const LogicalNode& root = *plan.logical_plan.queries[query_index].root;
+      pass.stops_at_cut = !is_unordered && (HasUpdatingResult(root) || IsDrivenByRecords(root));
       if (const proto::FormerVersion* version = FindFormerVersion(manifest.spec(), query_index))
         pass.last_checkpoint_id = version->last_checkpoint_id();
       passes[pass][query_index] = table_index;
@@ -396,16 +458,29 @@ void CheckScannedTopics(const PhysicalPlan& plan, const proto::Manifest& manifes
   }
 }
 
+void AppendExpectedRows(const Sink& sink, std::string_view staged_bytes, ExpectedRows& expected) {
+  const AttributedRowConsumer append_row = CreateSpoolWriter(expected.rows, {}, expected.payload_prefix);
+  const SinkPartitioner* partitioner = sink.GetProperties().partitioner.get();
+  if (partitioner == nullptr) return sink.GetReader().ReadStagedWithAttributes(staged_bytes, append_row);
+  while (!staged_bytes.empty()) {
+    const std::string_view row = partitioner->GetFirstRow(staged_bytes);
+    expected.is_skipped.push_back(true);
+    sink.GetReader().ReadStagedWithAttributes(row, [&](std::string_view payload, std::string_view attributes) {
+      expected.is_skipped.back() = false;
+      append_row(payload, attributes);
+    });
+    staged_bytes.remove_prefix(row.size());
+  }
+}
+
 void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
                          ReferenceOptions options, std::map<int, ExpectedRows>& expected) {
   if (options.query_indexes.empty()) return;
   // The job can have passed a failing result only by skipping it, whatever its setting is now.
   options.skips_failing_results = true;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
-    plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
-        ->GetReader()
-        .ReadStagedWithAttributes(staged_bytes, CreateSpoolWriter(expected.at(query_index).rows, {},
-                                                                  expected.at(query_index).payload_prefix));
+    AppendExpectedRows(*plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index),
+                       staged_bytes, expected.at(query_index));
   };
   const ReferenceResult result = ReplayConsumedInput(
       "Rows that depend on those records cannot be verified. To verify the later windows, pass --from with a time "
@@ -415,32 +490,48 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
         return RunReference(plan.logical_plan, connectors, std::move(options), append_rows);
       });
   for (const auto& [query_index, query] : result.queries) {
-    expected.at(query_index).is_required = query.is_complete_row;
-    expected.at(query_index).is_saved = query.is_saved_row;
+    expected.at(query_index).is_required = expected.at(query_index).RemoveSkippedFlags(query.is_complete_row);
+    expected.at(query_index).is_saved = expected.at(query_index).RemoveSkippedFlags(query.is_saved_row);
     expected.at(query_index).override_dependent_result_count = query.override_dependent_result_count;
   }
 }
 
+ReplacementRule CreateReplacementRule(const Sink& connector, const SinkScope& scope) {
+  ReplacementRule rule{.extract_key = [&connector](std::string_view row) {
+    return connector.GetProperties().extract_primary_key(GetPayload(row), row.substr(row.rfind('\n') + 1));
+  }};
+  if (!scope.find_window_end) return rule;
+  rule.has_later_window = [find_end = scope.find_window_end](std::string_view later_row, std::string_view row) {
+    const std::optional<int64_t> end = find_end(GetPayload(row));
+    return end && find_end(GetPayload(later_row)) > end;
+  };
+  return rule;
+}
+
 // Only a query that orders the rows of each key may replace them. Otherwise two rows with one key have lost one.
-void ReleaseReplacedRows(const PhysicalPlan& plan, SinkRows& sink, std::map<int, ExpectedRows>& expected) {
+void ReleaseReplacedRows(const PhysicalPlan& plan, SinkRows& sink, const SinkScope& scope,
+                         std::map<int, ExpectedRows>& expected) {
+  if (!sink.last_rows) return;
   for (const int query_index : sink.query_indexes) {
     const Query& query = plan.logical_plan.queries[query_index];
-    const auto& extract_key = plan.connectors.sinks.at(query.sink->table_index)->GetProperties().extract_primary_key;
-    if (!extract_key || !query.NeedsOrderedPublication()) continue;
-    if (GetConnectorTraits(*query.sink).is_changelog && !sink.has_only_last_rows) continue;
+    const Sink& connector = *plan.connectors.sinks.at(query.sink->table_index);
+    if (!ReplacesRows(connector, query)) continue;
     ExpectedRows& rows = expected.at(query_index);
-    const auto release_rows = [&](RecordSpool& later_rows, std::initializer_list<std::vector<bool>*> flag_lists) {
-      const std::vector<bool> is_replaced = FindReplacedRows(rows.rows, later_rows, [&](std::string_view row) {
-        return extract_key(row.substr(0, row.rfind('\n')), row.substr(row.rfind('\n') + 1));
-      });
-      for (std::vector<bool>* flags : flag_lists) {
-        for (size_t index = 0; index < flags->size(); ++index)
-          (*flags)[index] = (*flags)[index] && !is_replaced.at(index);
-      }
-    };
-    release_rows(sink.committed_rows, {&rows.is_required, &rows.is_saved});
+    ReplacementRule rule = CreateReplacementRule(connector, scope);
+    // A topic has the rows of both queries, so neither has lost one.
+    if (GetConnectorTraits(*query.sink).is_changelog && !HasUpdatingResult(*query.root)) {
+      rule.scan_concurrent_rows = [&](const RecordConsumer& consume) {
+        for (const int other_index : sink.query_indexes) {
+          if (other_index != query_index) expected.at(other_index).rows.Scan(consume);
+        }
+      };
+    }
+    rows.is_required_last = rows.is_required;
+    std::vector flag_lists = {&rows.is_required_last};
+    if (!sink.has_replaced_rows) flag_lists.insert(flag_lists.end(), {&rows.is_required, &rows.is_saved});
+    MoveMarksToLaterRows(rows.rows, *sink.last_rows, rule, flag_lists);
     if (HasUpdatingResult(*query.root) && rows.is_saved != rows.is_required)
-      release_rows(sink.unpublished_rows, {&rows.is_saved});
+      MoveMarksToLaterRows(rows.rows, sink.unpublished_rows, rule, {&rows.is_saved});
   }
 }
 
@@ -449,7 +540,7 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   const auto scan_expected = [&](std::vector<bool> ExpectedRows::* is_selected) -> RowScanner {
     return [&, is_selected](const RecordConsumer& consume) {
       const auto consume_in_scope = [&](std::string_view row) {
-        if (!scope.is_ignored_row || !scope.is_ignored_row(row.substr(0, row.rfind('\n')))) consume(row);
+        if (!scope.is_ignored_row || !scope.is_ignored_row(GetPayload(row))) consume(row);
       };
       for (const int query_index : sink.query_indexes) {
         ExpectedRows& query = expected.at(query_index);
@@ -466,21 +557,30 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   const RowScanner scan_committed = [&](const RecordConsumer& consume) { sink.committed_rows.Scan(consume); };
   RowComparison missing = FindExcessRows(scan_expected(&ExpectedRows::is_required), scan_committed, max_example_count);
   sink.result.committed_row_count = missing.right_row_count;
+  int64_t required_row_count = missing.left_row_count;
+  const auto keep_worse = [&](RowComparison comparison) {
+    required_row_count = std::max(required_row_count, comparison.left_row_count);
+    if (comparison.left_only_count > missing.left_only_count) missing = std::move(comparison);
+  };
+  if (sink.last_rows) {
+    const RowScanner scan_last = [&](const RecordConsumer& consume) { sink.last_rows->Scan(consume); };
+    keep_worse(FindExcessRows(scan_expected(&ExpectedRows::is_required_last), scan_last, max_example_count));
+  }
   // The marker is part of the sink, so it may have been lost or replaced together with the rows.
   const auto exceeds_marker = [&](int query_index) {
-    return std::ranges::count(expected.at(query_index).is_saved, true) >
-           std::ranges::count(expected.at(query_index).is_required, true);
+    return !std::ranges::equal(expected.at(query_index).is_saved, expected.at(query_index).is_required,
+                               std::less_equal());
   };
   if (std::ranges::any_of(sink.query_indexes, exceeds_marker)) {
     const RowScanner scan_saved = [&](const RecordConsumer& consume) {
       sink.committed_rows.Scan(consume);
       sink.unpublished_rows.Scan(consume);
     };
-    RowComparison lost = FindExcessRows(scan_expected(&ExpectedRows::is_saved), scan_saved, max_example_count);
-    if (lost.left_only_count > missing.left_only_count) missing = std::move(lost);
+    keep_worse(FindExcessRows(scan_expected(&ExpectedRows::is_saved), scan_saved, max_example_count));
   }
   RowComparison unexpected = FindExcessRows(scan_committed, scan_expected(nullptr), max_example_count);
-  sink.result.required_row_count = missing.left_row_count;
+  sink.has_expected_rows = unexpected.right_row_count != 0;
+  sink.result.required_row_count = required_row_count;
   sink.result.missing_row_count = missing.left_only_count;
   sink.result.unexpected_row_count = unexpected.left_only_count;
   sink.result.missing_examples = RemoveSeparators(std::move(missing.examples));
@@ -492,6 +592,14 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
 // Returns why the comparison of `sink` allows no verdict, or an empty string.
 std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, const SinkRows& sink, int table_index,
                                 const VerificationOptions& options, bool is_published) {
+  if (!sink.result.HasDifferingRows() && sink.has_expected_rows && sink.result.required_row_count == 0) {
+    return fmt::format(
+        "the reference emits rows, but none of them had to be in the sink, so a loss would not show. {}",
+        sink.last_rows && options.GetScope(table_index).find_window_end
+            ? "If later windows have replaced them, include those in the range; otherwise verify again later"
+        : is_published ? "Resume the job, and verify it once its completeness marker has advanced"
+                       : "Verify again later, or after stopping the job");
+  }
   if (!sink.result.HasDifferingRows()) {
     if (options.trusts_overrides || sink.result.CountOverrideDependentRows() == 0) return "";
     return fmt::format(
@@ -549,7 +657,8 @@ StoredJob ReadJobWithAllVersions(ObjectStore& store, const VerificationOptions& 
 }  // namespace
 
 Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
-  const StoredJob earlier_job = ReadJobWithAllVersions(store, options);
+  const StoredJob earlier_job = MigratePositions(plan, ReadJobWithAllVersions(store, options));
+  const bool has_applied_all_rows = HasAppliedAllRows(store, earlier_job.manifest);
   std::map<int, SinkRows> sinks = ReadSinks(store, plan, earlier_job, options);
   // Output follows its checkpoint, so this one covers every row that was read.
   const StoredJob job = MigratePositions(plan, ReadJobWithAllVersions(store, options));
@@ -582,15 +691,18 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       min_window_starts[query_index] = scope.min_window_start;
       ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
       const Query& query = plan.logical_plan.queries[query_index];
-      const auto is_ambiguous = [&](const auto& table) { return HasSeveralScanModes(job.manifest, table.first); };
-      const bool has_all_rows =  // Up to the checkpoint's positions, whatever the watermark.
-          pass.is_unordered ||
-          (UpdatesWithEachRecord(query) && std::ranges::none_of(ListScannedTables(*query.root), is_ambiguous));
+      const auto is_ambiguous = [&](const auto& table) {
+        return HasSeveralScanModes(job.manifest, table.first) || HasSeveralScanModes(earlier_job.manifest, table.first);
+      };
+      const bool has_all_rows =  // Up to the positions of a stop, whatever the watermark.
+          pass.is_unordered || (pass.stops_at_cut && IsDrivenByRecords(*query.root) &&
+                                std::ranges::none_of(ListScannedTables(*query.root), is_ambiguous));
+      const bool saves_all_rows = has_all_rows && (has_applied_all_rows || !CanSaveUnappliedRows(query));
       reference.complete_watermarks[query_index] =
           has_all_rows && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
-      reference.saved_watermarks[query_index] = has_all_rows && is_same_checkpoint && !CanSaveUnappliedRows(query)
-                                                    ? kMaxWatermark
-                                                    : GetSavedWatermark(earlier_job.manifest, query_index);
+      reference.saved_watermarks[query_index] =
+          saves_all_rows && is_same_checkpoint ? kMaxWatermark : GetSavedWatermark(earlier_job.manifest, query_index);
+      if (saves_all_rows) reference.saved_positions[query_index] = GetSavedPositions(earlier_job.manifest, pass);
       if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
     if (job.manifest.checkpoint_id() == 0) continue;
@@ -608,7 +720,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   for (auto& [table_index, sink] : sinks) {
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
     if (sink.result.IsCompared()) {
-      ReleaseReplacedRows(plan, sink, expected);
+      ReleaseReplacedRows(plan, sink, options.GetScope(table_index), expected);
       CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
       sink.result.undecided_reason = FindUndecidedReason(plan, job, sink, table_index, options, is_published);
     }

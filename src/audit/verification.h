@@ -21,6 +21,8 @@ struct SinkScope {
   int64_t max_event_time = kMaxWatermark;   // Their windows have no record with a later event time.
   std::optional<int64_t> min_window_start;  // Their windows start at or after this local time.
   bool is_verifiable = true;
+  // Returns the local end of a row's window. It is set if the sink can have later windows than the reference emits.
+  std::function<std::optional<int64_t>(std::string_view payload)> find_window_end;
   std::map<int, std::vector<ExpressionPtr>> scan_filters;  // For a sample; see ReferenceOptions.
 };
 

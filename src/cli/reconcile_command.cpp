@@ -18,6 +18,7 @@
 #include "connectors/sink_reader.h"
 #include "plan/connector_traits.h"
 #include "shadow/session_handover.h"
+#include "shadow/upserted_sessions.h"
 
 namespace lockstep {
 namespace {
@@ -50,10 +51,13 @@ void PublishRows(const Sink& sink, const StoredJob& job, const std::string& stag
 }
 
 // The log has the rows first, so a command that follows a crash publishes the same shard again.
-void PublishStagedRows(const Sink& sink, const StoredJob& job, ReconciliationLog& log) {
+void PublishStagedRows(const Sink& sink, const UpsertedSessions& sessions, const StoredJob& job,
+                       ReconciliationLog& log) {
   proto::Reconciliation entry = log.last_entry();
   if (entry.staged_rows().empty()) return;
-  PublishRows(sink, job, entry.staged_rows());
+  sessions.CheckJobIsStopped(job.record);
+  entry.set_staged_rows(sessions.RemoveReplacedRows(entry.staged_rows()));
+  if (!entry.staged_rows().empty()) PublishRows(sink, job, entry.staged_rows());
   sink.GetReader().ReadStaged(entry.staged_rows(), [&](std::string_view row) {
     entry.add_committed_rows(std::string(row));
     entry.add_published_rows(std::string(row));
@@ -239,7 +243,8 @@ class Reconciliation {
                              is_topic_dump && arguments_.dumped_topic != "separate");
     const RowScanner scan_visible = [&](const auto& consume) { visible_rows.Scan(consume); };
     ReconciliationLog log(*store_, job_id, table->table_index);
-    if (arguments_.publishes_rows) PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
+    const UpsertedSessions sessions(plan_.logical_plan, table, sink);
+    if (arguments_.publishes_rows) PublishStagedRows(sink, sessions, ReadStoredJob(*store_, arguments_.job_name), log);
     const std::string flink_location = flink.GetLocation(*table);
     proto::Reconciliation entry = ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, decisions);
     const RowScanner scan_before_log = [&](const auto& consume) {
@@ -248,6 +253,7 @@ class Reconciliation {
     };
     HandoverResult result = handover.Reconcile(AddLoggedRows(scan_before_log, entry), job_watermark, flink_end_, entry,
                                                arguments_.trusts_session_columns);
+    const std::vector<Row> replaced_rows = sessions.ExtractReplacedRows(result);
     const std::string expiry_evidence =
         arguments_.trusts_flink_retention ? "" : handover.FindExpiryEvidence(result, flink.FindConnector(*table));
     if (!expiry_evidence.empty()) {
@@ -268,10 +274,11 @@ class Reconciliation {
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(*sink.CreateEncoder(), schema, result.missing_rows);
     if (arguments_.publishes_rows) {
+      if (!missing_bytes.empty()) sessions.CheckJobIsStopped(ReadStoredJob(*store_, arguments_.job_name).record);
       RecordResult(result, missing_bytes, entry);
       RecordFlinkRows(flink_location, visible_rows.flink_rows(), entry);
       log.AppendEntry(entry);
-      PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
+      PublishStagedRows(sink, sessions, ReadStoredJob(*store_, arguments_.job_name), log);
       if (result.cutover_skip_reason.empty()) PruneCutoverRows(handover, log);
     }
     const auto print_rows = [&](const char* label, const std::string& staged_bytes) {
@@ -280,6 +287,7 @@ class Reconciliation {
       });
     };
     print_rows(GetMissingLabel(), missing_bytes);
+    print_rows("replaced", EncodeRows(*sink.CreateEncoder(), schema, replaced_rows));
     print_rows("repeated", EncodeRows(*sink.CreateEncoder(), schema, result.repeated_rows));
     for (const std::string& row : result.repeated_published_payloads) {
       fmt::print("repeated {} {}\n", table->name, MakePrintable(row));

@@ -18,6 +18,7 @@
 #include "plan/updating_results.h"
 #include "reference/driver/override_text.h"
 #include "shadow/attribution.h"
+#include "shadow/replaced_windows.h"
 #include "types/timestamp_text.h"
 
 namespace lockstep {
@@ -145,7 +146,7 @@ class ShadowDiff {
         throw PlanError("sink `{}` has the same path or topic in both jobs, so it would be compared with itself",
                         sink->name);
       }
-      CompareSink(sink, CreateScanners(*sink, flink));
+      CompareSink(sink, flink);
     }
     AttributePendingDifferences();
     for (const SinkReport& report : reports_) {
@@ -155,28 +156,45 @@ class ShadowDiff {
   }
 
  private:
-  std::array<AttributedRowScanner, 2> CreateScanners(const TableDefinition& table, const FlinkOutput& flink) const {
+  // Returns nothing unless later windows replace earlier ones in the sinks of both sides.
+  std::optional<ComparableWindows> ReadUpsertedWindows(const SinkLayout& layout, const FlinkOutput& flink) const {
+    const int table_index = layout.table->table_index;
+    const std::array sinks = {job_.connectors.sinks.at(table_index).get(), flink.FindConnector(*layout.table)};
+    const auto has_key = [](const Sink* sink) { return sink != nullptr && sink->GetProperties().extract_primary_key; };
+    const auto replaces_rows = [&](int index) { return job_.plan.queries[index].NeedsOrderedPublication(); };
+    if (!std::ranges::all_of(sinks, has_key) || std::ranges::none_of(layout.query_indexes, replaces_rows) ||
+        IsUpdatedSink(job_.plan, table_index)) {
+      return std::nullopt;
+    }
+    return ComparableWindows(layout, sinks);
+  }
+
+  // `windows` must outlive the result.
+  std::array<AttributedRowScanner, 2> CreateScanners(const TableDefinition& table, const FlinkOutput& flink,
+                                                     std::optional<ComparableWindows>& windows) const {
     const Sink* sink = job_.connectors.sinks.at(table.table_index).get();
     const Sink* flink_sink = flink.FindConnector(table);
     const bool has_attributes = flink_sink != nullptr && flink_sink->GetProperties().stores_attributes &&
                                 sink->GetProperties().stores_attributes;
     const bool is_updated = IsUpdatedSink(job_.plan, table.table_index);
-    const auto scan_sink = [=](const Sink* connector, const AttributedRowConsumer& consume) {
-      const auto scan_rows = std::bind_front(&SinkReader::ReadCommittedWithAttributes, &connector->GetReader());
+    const auto scan_sink = [=, &windows](int side, const AttributedRowConsumer& consume) {
+      const Sink& connector = side == kLockstepSide ? *sink : *flink_sink;
       const AttributedRowConsumer consume_row = [&](std::string_view payload, std::string_view attributes) {
         consume(payload, has_attributes ? attributes : "");
       };
-      if (!is_updated || !connector->GetProperties().extract_primary_key) return scan_rows(consume_row);
-      ScanLastRows(*connector, scan_rows, consume_row);
+      if (windows) return windows->ScanRows(side, consume_row);
+      if (is_updated && connector.GetProperties().extract_primary_key) return ScanLastRows(connector, consume_row);
+      connector.GetReader().ReadCommittedWithAttributes(consume_row);
     };
-    if (flink_sink != nullptr) return {std::bind_front(scan_sink, sink), std::bind_front(scan_sink, flink_sink)};
-    return {std::bind_front(scan_sink, sink),
+    if (flink_sink != nullptr)
+      return {std::bind_front(scan_sink, kLockstepSide), std::bind_front(scan_sink, kFlinkSide)};
+    return {std::bind_front(scan_sink, kLockstepSide),
             [scan = flink.CreateScanner(table)](const AttributedRowConsumer& consume) {
               scan([&](std::string_view payload) { consume(payload, ""); });
             }};
   }
 
-  void CompareSink(const TablePtr& table, const std::array<AttributedRowScanner, 2>& scanners) {
+  void CompareSink(const TablePtr& table, const FlinkOutput& flink) {
     ComparisonScope scope{.from = ParseLocalTime("--from", options_.from),
                           .until = ParseLocalTime("--until", options_.until),
                           .includes_all_windows = options_.includes_all_windows};
@@ -193,7 +211,10 @@ class ShadowDiff {
       pending_differences_.push_back({.sink = &report.layout, .group = std::move(group)});
       if (pending_row_count_ >= kMaxPendingRowCount) AttributePendingDifferences();
     };
-    CompareSinkRows(report.layout, scanners, scope, add_difference, report.totals);
+    std::optional<ComparableWindows> windows = ReadUpsertedWindows(report.layout, flink);
+    CompareSinkRows(report.layout, CreateScanners(*table, flink, windows), scope, add_difference, report.totals);
+    for (const int side : {kLockstepSide, kFlinkSide})
+      report.totals.skipped_row_counts[side] += windows ? windows->GetReplacedRowCount(side) : 0;
   }
 
   ReferenceOptions BuildReplayOptions() const {

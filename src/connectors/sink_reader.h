@@ -38,6 +38,10 @@ using PayloadConsumer = std::function<void(std::string_view payload)>;
 // `attributes` is one line of printable text with what a consumer gets besides the payload, such as a message's key.
 using AttributedRowConsumer = std::function<void(std::string_view payload, std::string_view attributes)>;
 
+// Of the rows with one key, the last is that with the greatest `sequence`, and among those the last that is read.
+using SequencedRowConsumer =
+    std::function<void(std::string_view payload, std::string_view attributes, int64_t sequence)>;
+
 // Reads a sink's rows and records back, and changes nothing in the destination. Every method that reaches the
 // destination blocks. The defaults suit one that keeps each published row unchanged. Thread-safe.
 class SinkReader {
@@ -61,6 +65,15 @@ class SinkReader {
   virtual void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const {
     ReadCommitted([&](std::string_view payload) { consume(payload, ""); });
   }
+
+  // For a sink with SinkProperties::extract_primary_key: as ReadCommittedWithAttributes.
+  virtual void ReadKeyedRows(const SequencedRowConsumer& consume) const {
+    ReadCommittedWithAttributes(
+        [&](std::string_view payload, std::string_view attributes) { consume(payload, attributes, 0); });
+  }
+
+  // For such a sink: whether the destination is known to keep a row after a later one has replaced it.
+  virtual bool KeepsReplacedRows() const { return false; }
 
   // Reads the published rows that await SinkCommitter::FinalizeOutput. A later ReadCommitted has those that this call
   // misses.

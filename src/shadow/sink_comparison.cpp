@@ -238,6 +238,15 @@ Row PayloadDecoder::Decode(std::string_view payload) {
   return values;
 }
 
+WindowEndFinder CreateWindowEndFinder(SinkLayout layout) {
+  const auto shared_layout = std::make_shared<SinkLayout>(std::move(layout));
+  return [shared_layout, decoder = std::make_shared<PayloadDecoder>(*shared_layout)](std::string_view payload) {
+    const std::optional<OutputWindowColumns>& columns = shared_layout->lineage.window;
+    const std::optional<TimeRange> window = columns ? FindRowWindow(*columns, decoder->Decode(payload)) : std::nullopt;
+    return window ? std::optional(window->end) : std::nullopt;
+  };
+}
+
 std::function<bool(std::string_view payload)> CreateForeignRowTest(const LogicalPlan& plan, const TablePtr& table) {
   const WindowEndBounds bounds = plan.window_end_bounds;
   if (bounds == WindowEndBounds{} || HasContainerPayloads(*table) || IsPartitioned(*table)) return nullptr;

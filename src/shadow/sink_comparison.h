@@ -60,6 +60,10 @@ class PayloadDecoder {
   std::string padded_payload_;
 };
 
+// Returns the local end of a row's window, or nothing if the payload does not show it. Not thread-safe.
+using WindowEndFinder = std::function<std::optional<int64_t>(std::string_view payload)>;
+WindowEndFinder CreateWindowEndFinder(SinkLayout layout);
+
 // Returns a test for the rows whose window ends outside the plan's WindowEndBounds, which another job has written.
 // Returns nullptr if there are no bounds or the sink's rows do not show their window.
 std::function<bool(std::string_view payload)> CreateForeignRowTest(const LogicalPlan& plan, const TablePtr& table);

@@ -107,6 +107,7 @@ bool CanLackWindow(const SinkLayout& layout) {
 SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelection& selection) {
   SinkScope scope{.is_ignored_row = CreateForeignRowTest(plan, sink)};
   const bool has_range = selection.from || selection.until;
+  if (has_range || scope.is_ignored_row) scope.find_window_end = CreateWindowEndFinder(DescribeSink(plan, sink));
   if (!has_range && selection.sample_divisor == 1) return scope;
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, sink));
   if (has_range && !layout->lineage.window) return {.is_verifiable = false};

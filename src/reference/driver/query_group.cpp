@@ -23,8 +23,8 @@ class DueRows {
   explicit DueRows(std::optional<int64_t> limit = std::nullopt) : limit_(limit) {}
 
   // `watermark` is that of the row's branch before the current step.
-  void AddRow(int64_t watermark) {
-    if (limit_) is_due_.push_back(watermark < *limit_ || *limit_ == kMaxWatermark);
+  void AddRow(int64_t watermark, bool is_due_by_position = false) {
+    if (limit_) is_due_.push_back(is_due_by_position || watermark < *limit_ || *limit_ == kMaxWatermark);
   }
 
   // The rows from `first_row` on were emitted when their branch rose to `watermark`.
@@ -44,6 +44,7 @@ class QueryRunner final : public RowCollector {
  public:
   QueryRunner(const ReferenceJob& job, int query_index)
       : query_index_(query_index),
+        has_state_(ContainsStatefulNode(*job.plan.queries[query_index].root)),
         skips_failing_results_(job.options.skips_failing_results || SkipsFailingResults(job.plan)),
         options_(job.options),
         consume_(job.consume),
@@ -58,6 +59,7 @@ class QueryRunner final : public RowCollector {
       complete_rows_ = DueRows(options_.complete_watermarks.at(query_index));
     if (options_.saved_watermarks.contains(query_index))
       saved_rows_ = DueRows(options_.saved_watermarks.at(query_index));
+    if (options_.saved_positions.contains(query_index)) saved_positions_ = options_.saved_positions.at(query_index);
     if (options_.start_positions.contains(query_index)) start_positions_ = options_.start_positions.at(query_index);
     if (StartsAfterOrderChange()) {
       for (int index = 0; index < std::ssize(leaves_); ++index) tree_.ProcessTick(index, {ClockTick::Kind::kStart});
@@ -72,7 +74,8 @@ class QueryRunner final : public RowCollector {
 
   void OutputRow(Row row) {
     ++result_.output_row_count;
-    for (DueRows* rows : {&complete_rows_, &saved_rows_}) rows->AddRow(branch_watermark_);
+    complete_rows_.AddRow(branch_watermark_);
+    saved_rows_.AddRow(branch_watermark_, is_record_saved_);
     output_rows_.push_back(std::move(row));
     if (output_rows_.size() == options_.output_batch_row_count) FlushOutput();
   }
@@ -99,7 +102,11 @@ class QueryRunner final : public RowCollector {
     current_record_ = origin;
     branch_watermark_ = FindDueWatermark(leaf_index);
     depends_on_override_ = has_advanced_watermark || leaves_[leaf_index].watermark > origin.rank;
+    const auto saved = saved_positions_.find(origin.partition_id);
+    is_record_saved_ = saved != saved_positions_.end() && origin.position < saved->second;
+    if (!is_record_saved_ && has_state_) saved_positions_.clear();
     RunOperators([&] { tree_.ProcessRow(leaf_index, std::move(row), *this); });
+    is_record_saved_ = false;
   }
 
   // A scan of an idle table follows the active tables that reach the same stateful operator.
@@ -214,6 +221,7 @@ class QueryRunner final : public RowCollector {
   }
 
   int query_index_;
+  bool has_state_;
   bool skips_failing_results_;
   const ReferenceOptions& options_;
   const StagedOutputConsumer& consume_;
@@ -225,6 +233,8 @@ class QueryRunner final : public RowCollector {
   std::vector<int> merged_key_columns_;  // See ReferenceOptions::merges_updates.
   std::map<Row, Row, KeyLess> merged_rows_;
   std::map<int64_t, int64_t> start_positions_;  // By partition id.
+  std::map<int64_t, int64_t> saved_positions_;  // Likewise.
+  bool is_record_saved_ = false;                // By those, for the record that is being processed.
   DueRows complete_rows_;
   DueRows saved_rows_;
   int64_t branch_watermark_ = kMinWatermark;  // Before the current row or watermark.

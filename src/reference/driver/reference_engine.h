@@ -45,6 +45,9 @@ struct ReferenceOptions {
   std::map<int, int64_t> saved_watermarks;     // Likewise for `is_saved_row`.
   // The job had fired every due window at those watermarks. Otherwise a row that joins a later result is not due.
   bool is_drained = false;
+  // By query index and partition id: the rows that a record before this position emits count as saved too. In a query
+  // with state, that ends with the first other record.
+  std::map<int, std::map<int64_t, int64_t>> saved_positions;
   // By query index, for all queries or none: for each scan, from left to right, a condition that every row meets on
   // which the query's output depends.
   std::map<int, std::vector<ExpressionPtr>> scan_filters;

@@ -13,9 +13,15 @@ TOTALS = """SELECT window_start, window_end, k, COUNT(*) AS n
     GROUP BY window_start, window_end, k"""
 
 
-def write_upsert_job(directory, kafka, topics, key_columns, query, scan_options=None, sink_listener="PLAINTEXT"):
-    sink = get_table_options(kafka, topics[1], sink_listener) | {"connector": "upsert-kafka", "format": None}
-    sink |= {"key.format": "json", "value.format": "json"}
+def get_upsert_options(kafka, topic, listener="PLAINTEXT"):
+    formats = {"format": None, "key.format": "json", "value.format": "json"}
+    return get_table_options(kafka, topic, listener) | {"connector": "upsert-kafka"} | formats
+
+
+def write_upsert_job(
+    directory, kafka, topics, key_columns, query, scan_options=None, sink_listener="PLAINTEXT", sink_options=None
+):
+    sink = get_upsert_options(kafka, topics[1], sink_listener) | (sink_options or {})
     source = get_table_options(kafka, topics[0]) | (scan_options or {})
     write_job(directory, source, sink, EVENT_COLUMNS, COLUMNS.format(key_columns), query)
 

@@ -1,6 +1,7 @@
 #include "connectors/kafka/sink/kafka_sink_reader.h"
 
 #include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/client/topic_settings.h"
 #include "connectors/kafka/sink/committed_reader.h"
 #include "connectors/kafka/sink/staged_messages.h"
 
@@ -26,7 +27,9 @@ class KafkaSinkReader final : public SinkReader {
   }
 
   void ReadCommitted(const PayloadConsumer& consume) const override {
-    ReadMessages([&](std::string_view value, const MessageDetails& /*details*/) { consume(value); });
+    ReadCommittedMessages(*options_, ListOutputPartitions(), [&](const KafkaChunk& chunk) {
+      for (const Record& record : chunk.records) consume(record.payload);
+    });
   }
 
   std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const override {
@@ -42,11 +45,43 @@ class KafkaSinkReader final : public SinkReader {
   }
 
   void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const override {
-    // A producer interceptor of Flink may add headers of its own, as for tracing.
-    const bool has_headers = WritesHeaders(*table_);
-    ReadMessages([&](std::string_view value, const MessageDetails& details) {
-      consume(value, FormatMessageAttributes(details.key, value, has_headers ? details.headers : ""));
+    ReadKeyedRows([&](std::string_view payload, std::string_view attributes, int64_t /*sequence*/) {
+      consume(payload, attributes);
     });
+  }
+
+  // A key moves when the topic gains partitions. The times of publication then tell which partition has its last
+  // message. If the table sets the timestamps, that is taken to be the partition to which the key belongs now.
+  void ReadKeyedRows(const SequencedRowConsumer& consume) const override {
+    // A producer interceptor of Flink may add headers of its own, as for tracing.
+    const bool has_headers = WritesMetadata(*table_, KafkaMetadataKey::kHeaders);
+    const bool has_publication_times = !WritesMetadata(*table_, KafkaMetadataKey::kTimestamp);
+    const std::vector<KafkaPartition> partitions = ListOutputPartitions();
+    std::vector<int64_t> max_timestamps(partitions.size(), -1);
+    ReadCommittedMessages(*options_, partitions, [&](const KafkaChunk& chunk) {
+      for (size_t index = 0; index < chunk.records.size(); ++index) {
+        const std::string_view value = chunk.records[index].payload;
+        const MessageDetails& details = chunk.details.at(index);
+        int64_t& max_timestamp = max_timestamps.at(chunk.partition->partition);
+        max_timestamp = std::max(max_timestamp, details.timestamp);
+        const auto is_current_partition = [&] {
+          const uint32_t partition_key =
+              options_->partitioner->is_fixed() ? 0 : HashMessageKey(details.key).value_or(0);
+          return std::cmp_equal(partition_key % partitions.size(), chunk.partition->partition);
+        };
+        consume(value, FormatMessageAttributes(details.key, value, has_headers ? details.headers : ""),
+                has_publication_times ? max_timestamp : static_cast<int64_t>(is_current_partition()));
+      }
+    });
+  }
+
+  bool KeepsReplacedRows() const override {
+    KafkaClient client(options_->connection_context);
+    try {
+      return DescribeTopicSettings(client, options_->topic, {"cleanup.policy"})["cleanup.policy"] == "delete";
+    } catch (const JobError&) {
+      return false;  // Reading the topic needs no permission to describe its settings.
+    }
   }
 
   void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
@@ -92,14 +127,6 @@ class KafkaSinkReader final : public SinkReader {
       partitions.push_back({topic->name, topic->id, index, start_offsets[index], stop_offsets[index]});
     }
     return partitions;
-  }
-
-  void ReadMessages(const std::function<void(std::string_view value, const MessageDetails&)>& consume) const {
-    ReadCommittedMessages(*options_, ListOutputPartitions(), [&](const KafkaChunk& chunk) {
-      for (size_t index = 0; index < chunk.records.size(); ++index) {
-        consume(chunk.records[index].payload, chunk.details.at(index));
-      }
-    });
   }
 
   void ForEachUnskippedMessage(std::string_view staged_bytes,

@@ -22,8 +22,7 @@ uint32_t HashKey(std::string_view key) {
 
 }  // namespace
 
-std::optional<uint32_t> HashMessageKey(const StagedMessage& message) {
-  const std::string_view key = message.GetKey();
+std::optional<uint32_t> HashMessageKey(std::string_view key) {
   return key.data() == nullptr ? std::nullopt : std::optional(HashKey(key) & 0x7fffffff);
 }
 
@@ -36,7 +35,7 @@ std::string_view MessagePartitioner::GetFirstRow(std::string_view staged_bytes) 
 std::optional<uint32_t> MessagePartitioner::ComputePartitionKey(std::string_view row, int node_index) const {
   if (is_fixed_) return upserts_rows_ ? 0 : node_index;
   ByteReader reader(row);
-  return HashMessageKey(ReadStagedMessage(reader));
+  return HashMessageKey(ReadStagedMessage(reader).GetKey());
 }
 
 }  // namespace lockstep

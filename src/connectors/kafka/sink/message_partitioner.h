@@ -8,7 +8,7 @@
 namespace lockstep {
 
 // Returns the hash by which Kafka's Java client chooses the partition, or nothing for a message without a key.
-std::optional<uint32_t> HashMessageKey(const StagedMessage& message);
+std::optional<uint32_t> HashMessageKey(std::string_view key);
 
 class MessagePartitioner final : public SinkPartitioner {
  public:

@@ -138,9 +138,9 @@ std::string_view StagedMessage::GetHeaders() const {
   return body.substr(parser.position() - body.data());
 }
 
-bool WritesHeaders(const TableDefinition& table) {
+bool WritesMetadata(const TableDefinition& table, KafkaMetadataKey key) {
   return std::ranges::any_of(table.metadata_columns, [&](const MetadataColumn& column) {
-    return !column.is_virtual && ResolveMetadataKey(table, column) == KafkaMetadataKey::kHeaders;
+    return !column.is_virtual && ResolveMetadataKey(table, column) == key;
   });
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "connectors/kafka/message_layout.h"
+#include "connectors/kafka/metadata_columns.h"
 #include "connectors/sink_committer.h"
 #include "connectors/sink_encoder.h"
 
@@ -37,7 +38,7 @@ inline StagedMessage ReadUnitMessage(const OutputUnit& unit, ByteReader& reader)
 // Throws PlanError if `table` has a metadata column that is not VIRTUAL and cannot be written.
 void CheckWritableMetadata(const TableDefinition& table);
 
-bool WritesHeaders(const TableDefinition& table);
+bool WritesMetadata(const TableDefinition& table, KafkaMetadataKey key);
 
 // Returns the text for an AttributedRowConsumer, which does not depend on the order of `headers`. They may be empty.
 std::string FormatMessageAttributes(std::string_view key, std::string_view value, std::string_view headers);

@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartitionAssignment, partition_count, first_p
 int32_t PartitionAssignment::ChoosePartition(const StagedMessage& message, PublishProgress position) const {
   if (message.partition_key) return static_cast<int32_t>(*message.partition_key % partition_count);
   if (is_fixed) return first_partition;
-  if (const std::optional<uint32_t> hash = HashMessageKey(message))
+  if (const std::optional<uint32_t> hash = HashMessageKey(message.GetKey()))
     return static_cast<int32_t>(*hash) % partition_count;
   const uint64_t rotation_count =
       position.segment_count * (kNominalSegmentSize / sticky_size + 1) + position.byte_count / sticky_size;
