@@ -16,6 +16,7 @@ namespace {
 // The last byte of a block's header.
 constexpr char kInnerBlockTag = 'i';
 constexpr char kRunBlockTag = 'r';
+constexpr size_t kRunHeaderSize = 3;  // For the first input.
 
 constexpr size_t kMaxRunRowCount = 65536;
 // Moving runs to pages merges them, which delays a checkpoint.
@@ -85,10 +86,11 @@ StateBlock CreateRunBlock(size_t input_index, std::span<const int> key_columns, 
 class ReorderingOperator final : public Operator {
  public:
   ReorderingOperator(std::unique_ptr<Operator> inner_operator, std::vector<std::vector<int>> key_columns,
-                     bool keeps_sort_keys)
+                     bool keeps_sort_keys, bool tags_inner_blocks)
       : inner_operator_(std::move(inner_operator)),
         key_columns_(std::move(key_columns)),
-        keeps_sort_keys_(keeps_sort_keys) {}
+        keeps_sort_keys_(keeps_sort_keys),
+        tags_inner_blocks_(tags_inner_blocks) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     std::vector<Batch> direct_inputs(inputs.size());
@@ -145,7 +147,7 @@ class ReorderingOperator final : public Operator {
 
   void Snapshot(StateWriter& writer) override {
     TaggingStateWriter inner_writer(writer, kInnerBlockTag);
-    inner_operator_->Snapshot(inner_writer);
+    inner_operator_->Snapshot(tags_inner_blocks_ ? inner_writer : writer);
     for (auto& [run_id, run] : runs_) {
       const std::vector<int>& key_columns = key_columns_[run.input_index];
       if (!run.is_in_snapshot || !writer.Reuse(run.block_id)) {
@@ -164,6 +166,7 @@ class ReorderingOperator final : public Operator {
 
   void Restore(const StateBlock& block) override {
     LOCKSTEP_CHECK(!block.header.empty(), "a block of {} rows has no header", block.rows.row_count);
+    if (!tags_inner_blocks_ && block.header.size() != kRunHeaderSize) return inner_operator_->Restore(block);
     if (block.header.back() == kInnerBlockTag) return inner_operator_->Restore(RemoveBlockTag(block));
     if (block.rows.row_count == 0) return;
     ByteReader reader(block.header);
@@ -328,6 +331,7 @@ class ReorderingOperator final : public Operator {
   std::unique_ptr<Operator> inner_operator_;
   std::vector<std::vector<int>> key_columns_;
   bool keeps_sort_keys_;
+  bool tags_inner_blocks_;
   std::map<uint64_t, SortedRun> runs_;  // By run id, which is the order of arrival.
   std::vector<SortedRun*> heap_;
   uint64_t next_run_id_ = 0;
@@ -342,7 +346,14 @@ class ReorderingOperator final : public Operator {
 
 std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inner_operator,
                                                    std::vector<std::vector<int>> key_columns, bool keeps_sort_keys) {
-  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::move(key_columns), keeps_sort_keys);
+  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::move(key_columns), keeps_sort_keys,
+                                              /*tags_inner_blocks=*/true);
+}
+
+std::unique_ptr<Operator> CreateTransparentReorderingOperator(std::unique_ptr<Operator> inner_operator,
+                                                              std::vector<int> key_columns) {
+  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::vector(1, std::move(key_columns)),
+                                              /*keeps_sort_keys=*/false, /*tags_inner_blocks=*/false);
 }
 
 std::optional<StateBlock> ConvertReorderingBlock(StateBlock block, const std::vector<std::vector<int>>& key_columns,

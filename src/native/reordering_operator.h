@@ -16,6 +16,11 @@ std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inn
                                                    std::vector<std::vector<int>> key_columns,
                                                    bool keeps_sort_keys = false);
 
+// The same for an `inner_operator` with one input, whose blocks stay as they are without the wrapper. Their headers
+// must have at least 4 bytes.
+std::unique_ptr<Operator> CreateTransparentReorderingOperator(std::unique_ptr<Operator> inner_operator,
+                                                              std::vector<int> key_columns);
+
 using BlockConverter = std::function<std::optional<StateBlock>(const StateBlock& block)>;
 
 // Converts a block of such an operator without keys for one with `key_columns`, and with another inner operator. If

@@ -399,6 +399,16 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
                         /*allows_chains=*/start_checkpoint_id >= options.first_chained_start_id);
 }
 
+const ReplacedNode* FindOrderableProducer(const ReplacedNode& node) {
+  if (!IsUpdatingNode(*node.logical) || node.mode != ExecutionMode::kNative || node.needs_ordered_input ||
+      node.is_chained || node.inputs.front().output.origin != RowOrigin::kTimers ||
+      ContainsUnorderedFireTimes(*node.logical)) {
+    return nullptr;
+  }
+  const ReplacedNode* producer = ListProducers(node).front();
+  return HasOperation<WindowJoinNode>(*producer->logical) ? nullptr : producer;  // See RequireOrderedOutput.
+}
+
 bool IsShardedChainJoin(const ReplacedNode& join) {
   const bool needs_distinct_ranks = join.needs_ordered_output || HasOperation<IntervalJoinNode>(*join.logical);
   return !GetKeyColumns(*join.logical, 0).empty() && (!join.needs_ordered_output || join.is_inside_chain) &&

@@ -88,6 +88,10 @@ std::vector<Node*> ListOutputProducers(Node& node) {
   return IsStateful(*node.logical) || node.inputs.empty() ? std::vector{&node} : ListProducers(node);
 }
 
+// For an updating `node` that takes its input in any order: returns the operator below it if that can emit sort keys,
+// and `node` can wait for them, without a change of either state's layout. Otherwise returns nullptr.
+const ReplacedNode* FindOrderableProducer(const ReplacedNode& node);
+
 // Whether a chained interval or temporal join is divided by key.
 bool IsShardedChainJoin(const ReplacedNode& join);
 

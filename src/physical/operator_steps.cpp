@@ -227,7 +227,10 @@ void PlanShardedOperator(const ReplacedNode& node, OperatorStep& step, StreamBui
   }
   if (key_columns.front().empty()) step.distribution = Distribution::kSingle;
   step.create_operator = [create_shard = PlanShard(node, step, builder), needs_reordering = node.needs_reordering,
+                          can_hold_rows = FindOrderableProducer(node) != nullptr,
                           key_columns](const OperatorContext& context) {
+    // Also without skippable changes, because the checkpoint may have been taken with them.
+    if (can_hold_rows) return CreateTransparentReorderingOperator(create_shard(context), key_columns.front());
     return needs_reordering ? CreateReorderingOperator(create_shard(context), key_columns) : create_shard(context);
   };
 }

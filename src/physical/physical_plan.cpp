@@ -120,6 +120,9 @@ class PhysicalPlanner {
     shared.node.feeds_state |= feeds_state;
     shared.node.has_skippable_changes |= plan_.skips_failing_results && IsUpdatingNode(*node.logical) &&
                                          CanFinalCalcsFail(*plan_.logical_plan.queries[query_index].root);
+    // The last change that is not skipped depends on the order of the input.
+    if (const ReplacedNode* producer = shared.node.has_skippable_changes ? FindOrderableProducer(node) : nullptr)
+      operators_.at({GetOperatorIdentity(*producer), producer->scan_mode}).node.needs_ordered_output = true;
     shared.query_indexes.insert(query_index);
   }
 

@@ -104,24 +104,53 @@ def test_an_edit_of_the_sink_is_refused(kafka, driver, tmp_path, old_text, new_t
     assert expected_message in result.stderr
 
 
-@mark_known_bug(618, is_deterministic=False)
-def test_a_skipped_change_over_windows_leaves_the_last_valid_row(tmp_path, database):
-    """Each of a group's ten windows comes from another key, and the last one makes its sum 0."""
-    group_count = 20_000
-    values = [*range(1, 10), -45]
+TUMBLE = "TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND)"
+WINDOW_SUMS = f"SELECT k, SUM(v) AS v FROM {TUMBLE} GROUP BY k, window_start, window_end"
+FIRST_ROWS = "SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY {} ORDER BY {}) AS r FROM {}) WHERE r = 1"
+GROUP_COUNT = 20_000
+
+
+def write_derived_job(directory, database, derived_rows, skips_results=True):
+    """Each of a group's ten rows has its own key and second, and the last one makes its sum 0."""
     lines = (
-        f"{second * group_count + group},{value},2024-01-01 00:00:0{second}\n"
-        for second, value in enumerate(values)
-        for group in range(group_count)
+        f"{second * GROUP_COUNT + group},{value},2024-01-01 00:00:0{second}\n"
+        for second, value in enumerate([*range(1, 10), -45])
+        for group in range(GROUP_COUNT)
     )
-    (tmp_path / "events.csv").write_text("".join(lines))
-    database.execute_sql(SCHEMA)
-    (tmp_path / "job.sql").write_text(f"""
-        SET 'lockstep.skip.failing-results' = 'true'; {EVENTS.replace("AS t)", "AS t - INTERVAL '1' HOUR)")}
+    (directory / "events.csv").write_text("".join(lines))
+    (directory / "job.sql").write_text(f"""
+        SET 'lockstep.skip.failing-results' = '{skips_results}'; {EVENTS.replace("AS t)", "AS t - INTERVAL '1' HOUR)")}
         {SINK.format("results", format_options(database.get_table_options("results")))}
-        INSERT INTO results SELECT MOD(k, {group_count}), 1, 450 / SUM(total) FROM (
-            SELECT k, SUM(v) AS total FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND)
-            GROUP BY k, window_start, window_end)
-        GROUP BY MOD(k, {group_count});""")
-    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
-    assert database.execute_sql("SELECT v, count(*) FROM results GROUP BY v") == [f"10|{group_count}"]
+        INSERT INTO results SELECT MOD(k, {GROUP_COUNT}), 1, 450 / SUM(v) FROM ({derived_rows})
+        GROUP BY MOD(k, {GROUP_COUNT});""")
+
+
+@pytest.mark.parametrize(
+    "derived_rows",
+    [
+        pytest.param(WINDOW_SUMS, id="window_aggregate"),
+        pytest.param(FIRST_ROWS.format("window_start, window_end, k", "v", TUMBLE), id="window_top_n"),
+        pytest.param(FIRST_ROWS.format("k", "t", "events"), id="deduplication"),
+        pytest.param(
+            FIRST_ROWS.format("k", "PROCTIME()", "events"),
+            id="deduplication_by_arrival",
+            marks=mark_known_bug(618, is_deterministic=False),
+        ),
+    ],
+)
+def test_a_skipped_change_over_derived_rows_leaves_the_last_valid_row(tmp_path, database, derived_rows):
+    database.execute_sql(SCHEMA)
+    write_derived_job(tmp_path, database, derived_rows)
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2, "--checkpoint-interval", "50ms")
+    run_lockstep(tmp_path, "verify", "job.sql")
+    assert database.execute_sql("SELECT v, count(*) FROM results GROUP BY v") == [f"10|{GROUP_COUNT}"]
+
+
+def test_a_failed_job_keeps_its_state_when_it_starts_to_skip(tmp_path, database):
+    database.execute_sql(SCHEMA)
+    options = ("--parallelism", 2, "--checkpoint-interval", "10ms")
+    write_derived_job(tmp_path, database, WINDOW_SUMS, skips_results=False)
+    run_lockstep(tmp_path, "run", "job.sql", *options, expected_status=FAILED_STATUS)
+    write_derived_job(tmp_path, database, WINDOW_SUMS)
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, *options)
+    assert database.count_rows("results") == GROUP_COUNT

@@ -2,14 +2,15 @@
 
 import dataclasses
 import json
+import re
 
 import pytest
 from background_process import RunningJob
 from compacted_topics import COMPACTION_SETTINGS
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event
 from kafka_driver import Message
-from kafka_jobs import create_topic, get_table_options, write_job
-from lockstep_command import run_lockstep
+from kafka_jobs import BOUNDED, create_topic, get_table_options, write_job
+from lockstep_command import FAILED_STATUS, run_lockstep
 from server_process import wait_until
 from upsert_jobs import COLUMNS, TOTALS, get_upsert_options, produce_seconds
 
@@ -170,3 +171,19 @@ def test_diff_finds_planted_errors_beside_a_compacted_topic(kafka, driver, tmp_p
     ):
         rewrite_topic(driver, topics["full"], planted_messages)
         assert "different: " in run_lockstep(tmp_path / "full", *command, expected_status=DIFFERENT_STATUS).stdout
+
+
+def test_a_skipped_message_is_not_required(kafka, driver, tmp_path):
+    topics = (create_topic(driver), create_topic(driver, settings={"max.message.bytes": 1000}))
+    produce_seconds(driver, topics[0], [0], KEY_COUNT)
+    source, sink = get_table_options(kafka, topics[0]) | BOUNDED, get_upsert_options(kafka, topics[1])
+    columns = "k BIGINT, padding STRING, PRIMARY KEY (k) NOT ENFORCED"
+    query = "SELECT k, REPEAT('x', CASE WHEN k = 0 THEN 2000 ELSE 1 END) FROM events GROUP BY k"
+    write_job(tmp_path, source, sink, EVENT_COLUMNS, columns, query)
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    row_id = re.search(r"add '(\w+)' to the option", error)[1]
+    write_job(tmp_path, source, sink | {"sink.skip.rows": row_id}, EVENT_COLUMNS, columns, query)
+    run_lockstep(tmp_path, "run", "job.sql")
+    run_lockstep(tmp_path, "verify", "job.sql")
+    rewrite_topic(driver, topics[1], driver.consume(topics[1])[:-1])
+    assert_verify_finds(tmp_path, "missing")

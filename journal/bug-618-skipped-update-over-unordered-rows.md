@@ -1,0 +1,14 @@
+# Bug 618: over unordered rows, timing decides which row a skipped change leaves
+
+Found by the developer who fixed [bug 523](bug-523-skipped-update-loses-row.md). It is open.
+
+**How it shows.** With `lockstep.skip.failing-results`, a GROUP BY reads a deduplication by `PROCTIME()` or a union of window results, and a key's final row fails an
+expression. The key keeps an aggregate over part of its rows, but not the reference's part, and `verify` prints `different`. By the code, the same holds over a join. Keys whose
+final row is valid are right.
+
+**Cause.** The aggregate does not depend on the order of its input, so the plan does not order it. Its intermediate values do.
+
+**Attempt.** Waiting for the producer's sort keys fixed window aggregates, window rankings and deduplications by event time. The other producers have no sort keys. Ordering
+them takes a chain or a serial subtree, whose state has another layout, so a failed job could no longer turn the setting on. A regular join has no order at all.
+
+**Test.** `test_a_skipped_change_over_derived_rows_leaves_the_last_valid_row[deduplication_by_arrival]` in `tests/integration/updates/test_stale_rows.py`, an expected failure.
