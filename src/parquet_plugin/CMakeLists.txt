@@ -14,7 +14,7 @@ add_library(parquet_plugin MODULE ${sources})
 set_target_properties(parquet_plugin PROPERTIES PREFIX "" OUTPUT_NAME parquet LIBRARY_OUTPUT_DIRECTORY ${plugin_directory}
                                                 INSTALL_RPATH $ORIGIN BUILD_WITH_INSTALL_RPATH ON)
 target_include_directories(parquet_plugin PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_include_directories(parquet_plugin SYSTEM PRIVATE ${arrow_directory}/include)
+target_include_directories(parquet_plugin SYSTEM PUBLIC ${arrow_directory}/include)
 # The allocator comes first, so that Arrow's calls of malloc reach the program's allocator instead of the C library's.
 target_link_libraries(parquet_plugin PRIVATE lockstep_allocator ${arrow_libraries} fmt::fmt)
 target_link_options(parquet_plugin PRIVATE LINKER:--no-as-needed)

@@ -3,6 +3,7 @@
 #include <arrow/io/interfaces.h>
 #include <arrow/record_batch.h>
 #include <arrow/util/key_value_metadata.h>
+#include <arrow/util/string.h>
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/column_reader.h>
@@ -70,6 +71,15 @@ const SchemaField* FindStoredField(const std::vector<SchemaField>& fields, const
   return entry != fields.end() ? &*entry : nullptr;
 }
 
+// As in Flink, a field of a ROW without an exact match has any letter case.
+const SchemaField* FindNestedField(const std::vector<SchemaField>& fields, const std::string& name) {
+  if (const SchemaField* field = FindStoredField(fields, name)) return field;
+  const auto entry = std::ranges::find_if(fields, [&](const SchemaField& stored) {
+    return arrow::internal::AsciiEqualsCaseInsensitive(stored.field->name(), name);
+  });
+  return entry != fields.end() ? &*entry : nullptr;
+}
+
 class ParquetReader final : public BulkReader {
  public:
   ParquetReader(RandomAccessInput input, const Schema& columns) {
@@ -79,10 +89,20 @@ class ParquetReader final : public BulkReader {
           BindField(column.name, column.type, FindStoredField(file_->manifest().schema_fields, column.name)));
     }
     std::ranges::sort(leaf_indexes_);
+    if (const auto index = std::ranges::adjacent_find(leaf_indexes_); index != leaf_indexes_.end()) {
+      throw JobError("two declared fields that differ only in letter case match the column '{}'; remove one",
+                     metadata_->schema()->Column(*index)->path()->ToDotString());
+    }
   }
 
-  int64_t GetRowCount() const override { return metadata_->num_rows(); }
-  std::string SerializeFooter() const override { return metadata_->SerializeToString(); }
+  int64_t GetRowCount() const override { return row_count_; }
+  std::string SerializeFooter() const override {
+    return errors_.CallLibrary("read", [&] {
+      // Arrow signs the footer of a file with encrypted columns, and crashes without the key. For other files, resume
+      // tokens and skip entries hold the checksum of Arrow's serialization.
+      return metadata_->is_encryption_algorithm_set() ? ReadStoredFooter() : metadata_->SerializeToString();
+    });
+  }
   bool IsAtRowGroupEnd() const override { return unread_row_count_ <= 0; }
   size_t GetByteSize() const override {
     size_t byte_size = memory_pool_.bytes_allocated();
@@ -99,6 +119,7 @@ class ParquetReader final : public BulkReader {
         if (!batch) throw parquet::ParquetException("a row group lacks ", unread_row_count_, " of its rows");
         CheckStatus(batch->Validate());
         unread_row_count_ -= batch->num_rows();
+        if (unread_row_count_ < 0) throw parquet::ParquetException("a row group has more rows than the footer says");
         const int64_t skipped_count = std::min(skipped_row_count_, batch->num_rows());
         skipped_row_count_ -= skipped_count;
         // The import advances the readers of INT96 values and of flat columns.
@@ -117,6 +138,12 @@ class ParquetReader final : public BulkReader {
     input_ = std::make_shared<InputFile>(std::move(input), errors_);
     auto file = parquet::ParquetFileReader::Open(input_, properties_);
     metadata_ = file->metadata();
+    // The footer's own total is wrong in the files of some writers, and Flink ignores it too.
+    for (int index = 0; index < metadata_->num_row_groups(); ++index) {
+      const int64_t row_count = metadata_->RowGroup(index)->num_rows();
+      if (row_count < 0 || __builtin_add_overflow(row_count_, row_count, &row_count_))
+        throw parquet::ParquetException("row group ", index, " has the row count ", row_count);
+    }
     // With the schema that PyArrow stores, Arrow would return dictionaries, views and other forms of the same values.
     if (const auto& entries = metadata_->key_value_metadata(); entries && entries->Contains("ARROW:schema")) {
       CheckStatus(std::const_pointer_cast<arrow::KeyValueMetadata>(entries)->Delete("ARROW:schema"));
@@ -127,6 +154,28 @@ class ParquetReader final : public BulkReader {
     file_ = GetResultValue(parquet::arrow::FileReader::Make(&memory_pool_, std::move(file), arrow_properties));
   }
 
+  std::string ReadStoredFooter() const {
+    constexpr int64_t kTrailerSize = 8;  // The footer's size, and the magic number.
+    const int64_t trailer_start = GetResultValue(input_->GetSize()) - kTrailerSize;
+    const auto size = LoadUnaligned<uint32_t>(GetResultValue(input_->ReadAt(trailer_start, kTrailerSize))->data());
+    return GetResultValue(input_->ReadAt(trailer_start - size, size))->ToString();
+  }
+
+  // Neither Arrow's reader nor FlatColumnReader compares the counts, so a smaller row count would lose rows.
+  std::unique_ptr<parquet::ColumnChunkMetaData> OpenColumnChunk(const parquet::RowGroupMetaData& group,
+                                                                int index) const {
+    const parquet::ColumnDescriptor& descriptor = *metadata_->schema()->Column(index);
+    try {
+      std::unique_ptr<parquet::ColumnChunkMetaData> chunk = group.ColumnChunk(index);
+      if (chunk->crypto_metadata() != nullptr) throw parquet::ParquetException("it is encrypted");
+      if (descriptor.max_repetition_level() == 0 && chunk->num_values() != group.num_rows())
+        throw parquet::ParquetException("it has ", chunk->num_values(), " values for ", group.num_rows(), " rows");
+      return chunk;
+    } catch (const parquet::ParquetException& error) {
+      throw parquet::ParquetException("column '", descriptor.path()->ToDotString(), "': ", error.what());
+    }
+  }
+
   BoundField BindField(const std::string& name, const DataType& type, const SchemaField* stored) {
     BoundField field{name, type, stored};
     if (stored == nullptr) return field;
@@ -135,7 +184,7 @@ class ParquetReader final : public BulkReader {
     if (type.kind == TypeKind::kRow && stored_type.id() == arrow::Type::STRUCT) {
       for (const Field& child : type.fields) {
         field.children.push_back(
-            BindField(name + '.' + child.name, child.type, FindStoredField(stored->children, child.name)));
+            BindField(name + '.' + child.name, child.type, FindNestedField(stored->children, child.name)));
       }
     } else if ((type.kind == TypeKind::kArray && stored_type.id() == arrow::Type::LIST) ||
                (type.kind == TypeKind::kMap && stored_type.id() == arrow::Type::MAP)) {
@@ -170,20 +219,27 @@ class ParquetReader final : public BulkReader {
         skipped_row_count_ -= group->num_rows();
         continue;
       }
-      int64_t byte_count = 0;
+      uint64_t byte_count = 0;
       for (const int index : leaf_indexes_) {
-        byte_count += group->ColumnChunk(index)->total_uncompressed_size();
+        byte_count += OpenColumnChunk(*group, index)->total_uncompressed_size();
         if (metadata_->schema()->Column(index)->physical_type() != parquet::Type::INT96) continue;
-        int96_readers_[index] = std::static_pointer_cast<parquet::Int96Reader>(
-            file_->parquet_reader()->RowGroup(row_group_index_)->Column(index));
+        int96_readers_[index] = OpenInt96Reader(index);
       }
       unread_row_count_ = group->num_rows();
-      const size_t row_size = std::max<int64_t>(byte_count / unread_row_count_, 1);
+      const size_t row_size = std::max<uint64_t>(byte_count / unread_row_count_, 1);
       file_->set_batch_size(std::clamp<size_t>(batch_byte_count / row_size, 1, kMaxBatchRowCount));
       batches_ = GetResultValue(file_->GetRecordBatchReader({row_group_index_}, OpenFlatColumns(*group)));
       return true;
     }
     return false;
+  }
+
+  std::shared_ptr<parquet::Int96Reader> OpenInt96Reader(int leaf_index) {
+    auto pages = file_->parquet_reader()->RowGroup(row_group_index_)->GetColumnPageReader(leaf_index);
+    // Arrow writes pages without values, which this reader would take for the column's end.
+    pages->set_data_page_filter([](const parquet::DataPageStats& page) { return page.num_values == 0; });
+    return std::static_pointer_cast<parquet::Int96Reader>(
+        parquet::ColumnReader::Make(metadata_->schema()->Column(leaf_index), std::move(pages), &memory_pool_));
   }
 
   // Returns the leaves that remain for Arrow's reader.
@@ -253,9 +309,12 @@ class ParquetReader final : public BulkReader {
     std::vector<ColumnPtr> columns;
     if (field.type.kind == TypeKind::kRow) {
       std::iota(offsets.begin(), offsets.end(), 0);
-      for (size_t index = 0; index < field.children.size(); ++index) {
-        const auto child = static_cast<const arrow::StructArray&>(array).GetFieldByName(field.type.fields[index].name);
-        columns.push_back(ImportField(field.children[index], child.get(), array.length(), nulls));
+      for (const BoundField& child : field.children) {
+        const auto values =
+            child.stored != nullptr
+                ? static_cast<const arrow::StructArray&>(array).GetFieldByName(child.stored->field->name())
+                : nullptr;
+        columns.push_back(ImportField(child, values.get(), array.length(), nulls));
       }
     } else {
       const auto& lists = static_cast<const arrow::ListArray&>(array);
@@ -302,6 +361,7 @@ class ParquetReader final : public BulkReader {
   std::unique_ptr<parquet::arrow::FileReader> file_;
   std::vector<BoundField> fields_;
   std::vector<int> leaf_indexes_;  // Of the file's columns that are read.
+  int64_t row_count_ = 0;
   int64_t skipped_row_count_ = 0;  // That have yet to be passed.
   int row_group_index_ = -1;
   int64_t unread_row_count_ = 0;  // This and the readers below belong to that row group.

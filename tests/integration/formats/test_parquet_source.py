@@ -1,5 +1,6 @@
 """Reading the Parquet files of Flink, PyArrow and DuckDB."""
 
+import base64
 import datetime
 import decimal
 import json
@@ -12,6 +13,7 @@ from decimal import Decimal
 import duckdb
 import pyarrow
 import pyarrow.parquet
+import pyarrow.parquet.encryption
 import pytest
 from background_process import RunningJob
 from bounded_run import run_bounded
@@ -150,6 +152,48 @@ def test_damage_fails_the_job_unless_its_column_is_unused(tmp_path):
     write_parquet_job(tmp_path, "id INT, note STRING", "SELECT 7, 'constant' FROM samples")
     run_lockstep(tmp_path, "run", "job.sql")
     assert read_copied_rows(tmp_path) == [{"id": 7, "note": "constant"}]
+
+
+class PlainKeyClient(pyarrow.parquet.encryption.KmsClient):
+    def wrap_key(self, key_bytes, master_key_identifier):
+        return base64.b64encode(key_bytes)
+
+
+def test_encrypted_column_fails_the_job_unless_it_is_unused(tmp_path):
+    encryption = pyarrow.parquet.encryption
+    configuration = encryption.EncryptionConfiguration("footer", column_keys={"key": ["note"]}, plaintext_footer=True)
+    factory = encryption.CryptoFactory(lambda _: PlainKeyClient())
+    properties = factory.file_encryption_properties(encryption.KmsConnectionConfig(), configuration)
+    write_samples(tmp_path, {"id": [1], "note": ["secret"]}, encryption_properties=properties)
+    write_parquet_job(tmp_path, "id INT, note STRING")
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert re.search(r"samples.parquet\): cannot read the Parquet file: column 'note': .*crypt", error)
+    write_parquet_job(tmp_path, "id INT, note STRING", "SELECT id, 'constant' FROM samples")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 1, "note": "constant"}]
+
+
+def test_only_nested_fields_match_in_another_letter_case(tmp_path):
+    detail = {"pricemicros": 5, "code": 1, "CODE": 2}
+    write_samples(tmp_path, {"id": [1], "label": ["a"], "detail": [detail], "visits": [[{"SEEN": 7}]]})
+    columns = "id INT, LABEL STRING, detail ROW<priceMicros INT, CODE INT>, visits ARRAY<ROW<seen INT>>"
+    write_parquet_job(tmp_path, columns)
+    run_lockstep(tmp_path, "run", "job.sql")
+    expected_row = {"id": 1, "LABEL": None, "detail": {"priceMicros": 5, "CODE": 2}, "visits": [{"seen": 7}]}
+    assert read_copied_rows(tmp_path) == [expected_row]
+
+
+@pytest.mark.parametrize("stored_row_count", [0, 20, 63])
+def test_row_count_is_that_of_the_row_groups(tmp_path, stored_row_count):
+    write_samples(tmp_path, {"id": range(60)}, row_group_size=20)
+    path = tmp_path / "samples.parquet"
+    # FileMetaData.num_rows in Thrift's compact protocol, before the list of three row groups.
+    original, replacement = (bytes([0x16, 2 * count, 0x19, 0x3C]) for count in (60, stored_row_count))
+    path.write_bytes(path.read_bytes().replace(original, replacement))
+    assert pyarrow.parquet.read_metadata(path).num_rows == stored_row_count
+    write_parquet_job(tmp_path, "id INT")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": index} for index in range(60)]
 
 
 def test_skip_entry_does_not_apply_to_a_corrected_file(tmp_path):
