@@ -1,4 +1,4 @@
-"""The entries of docs/known-issues.md are exactly the bugs whose tests are expected to fail."""
+"""The README's known issues are exactly the bugs whose tests are expected to fail."""
 
 import re
 from pathlib import Path
@@ -11,6 +11,7 @@ def list_marked_bugs():
     return {int(number) for text in texts for number in re.findall(r"mark_known_bug\((\d+)", text)}
 
 
-def test_page_lists_exactly_the_open_bugs():
-    cells = re.findall(r"^\| ([\d, ]+) \|", (PROJECT_ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+def test_readme_lists_exactly_the_open_bugs():
+    section = (PROJECT_ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    cells = re.findall(r"^\| ([\d, ]+) \|", section, re.MULTILINE)
     assert sorted(int(number) for cell in cells for number in cell.split(",")) == sorted(list_marked_bugs())

@@ -1,4 +1,4 @@
-"""The mark of a test that shows an open bug from docs/known-issues.md."""
+"""The mark of a test that shows an open bug from the README's known issues."""
 
 import pytest
 
