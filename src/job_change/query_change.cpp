@@ -437,7 +437,7 @@ class QueryChanges {
     }
     CheckPositionsAreKept(index);
     if (IsNewSink(query.sink_index())) {
-      CheckUpdatedTableIsComplete(plan_.logical_plan.queries[index], manifest_, "a change of its destination");
+      CheckUpdatedTableCanMove(plan_, index, GetSavedWatermark(manifest_, saved_indexes_[index]), manifest_);
       if (FindMarkerBound(query.sink_index()) > GetSavedWatermark(manifest_, saved_indexes_[index]))
         RefuseRowsBehindMarker(index);
       RecordGapsOfMovedQuery(index);

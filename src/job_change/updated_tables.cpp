@@ -6,7 +6,10 @@
 #include <algorithm>
 
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/query_records.h"
 #include "checkpoint/stored_message.h"
+#include "job_change/sink_change.h"
+#include "physical/query_nodes.h"
 #include "physical/window_order.h"
 #include "plan/connector_traits.h"
 #include "plan/updating_results.h"
@@ -51,6 +54,15 @@ TableIdentity CopyOptions(TableIdentity saved, const TableIdentity& current, con
   return saved;
 }
 
+// Returns nullptr unless the last operator of the updating query can rewrite its results.
+const OperatorStep* FindRewritingStep(const PhysicalPlan& plan, int query_index) {
+  for (const PhysicalNode* node : FindQueryNodes(plan, query_index)) {
+    const auto* step = std::get_if<OperatorStep>(&node->step);
+    if (step != nullptr && step->can_rewrite_results) return step;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& manifest, std::string_view edit,
@@ -60,6 +72,30 @@ void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& mani
                   "this query updates its results, so after {} table '{}' would not be its result over all input; run "
                   "it in a job of its own, with a new sink",
                   edit, query.sink->name);
+}
+
+void CheckUpdatedTableCanMove(const PhysicalPlan& plan, int query_index, int64_t saved_watermark,
+                              const proto::Manifest& manifest) {
+  // The end of the input discards the state.
+  if (saved_watermark != kMaxWatermark && FindRewritingStep(plan, query_index) != nullptr) return;
+  CheckUpdatedTableIsComplete(plan.logical_plan.queries[query_index], manifest, "a change of its destination");
+}
+
+void RequestResultRewrites(const PhysicalPlan& plan, const proto::Manifest& manifest, RestoredState& state) {
+  for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index) {
+    const Query& query = plan.logical_plan.queries[index];
+    if (!HasUpdatingResult(*query.root) || !IsNewSink(manifest, query.sink->table_index)) continue;
+    const OperatorStep* step = FindRewritingStep(plan, index);
+    if (step == nullptr) {
+      // An admission with another --reference-fraction has followed the one that moved the sink.
+      CheckUpdatedTableIsComplete(query, manifest, "a change of its destination");
+      continue;
+    }
+    for (ShardState<RestoredBlock>& shard : state.shards) {
+      // The operator may inherit the state of another ScanMode.
+      shard.rewrites_results |= GetBaseStateId(shard.state_id) == GetBaseStateId(step->state_id);
+    }
+  }
 }
 
 void CheckUpsertedRowsStayCurrent(const Query& query, const TableIdentity& saved, const TableIdentity& current,
@@ -75,10 +111,8 @@ void CheckUpsertedRowsStayCurrent(const Query& query, const TableIdentity& saved
     if (const auto changes = ListTableChanges(saved, CopyOptions(saved, current, locates_messages)); !changes.empty()) {
       throw PlanError(query.location,
                       "after a change of {}, later messages would not replace the earlier ones of their rows. Keep the "
-                      "earlier PRIMARY KEY and options, or {}",
-                      changes.front(),
-                      HasUpdatingResult(*query.root) ? "run the query in a job of its own, with a new sink"
-                                                     : "move the sink to a new topic, which keeps the state");
+                      "earlier PRIMARY KEY and options, or move the sink to a new topic, which keeps the state",
+                      changes.front());
     }
   }
   if (has_failed) return;

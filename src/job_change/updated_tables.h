@@ -3,7 +3,9 @@
 #include <string_view>
 
 #include "checkpoint/manifest.h"
+#include "physical/physical_plan.h"
 #include "plan/logical_plan.h"
+#include "runtime/snapshot.h"
 
 namespace lockstep {
 
@@ -19,5 +21,13 @@ void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& mani
 void CheckUpsertedRowsStayCurrent(const Query& query, const proto::PlanIdentity::Table& saved,
                                   const proto::PlanIdentity::Table& current, const proto::Manifest& manifest,
                                   bool has_failed);
+
+// An updating query that keeps its state writes all its keys to a new destination (Operator::RewriteResults). Throws as
+// CheckUpdatedTableIsComplete does if the query with `query_index` cannot. `saved_watermark` is its last one.
+void CheckUpdatedTableCanMove(const PhysicalPlan& plan, int query_index, int64_t saved_watermark,
+                              const proto::Manifest& manifest);
+
+// Starts that rewrite in the `state` of `manifest`, for the sinks that the job has gained since that checkpoint.
+void RequestResultRewrites(const PhysicalPlan& plan, const proto::Manifest& manifest, RestoredState& state);
 
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "common/error.h"
 #include "state/state_block.h"
 #include "types/batch.h"
 #include "types/lateness.h"
@@ -86,6 +87,10 @@ class Operator {
   // The runtime calls this before each checkpoint. An updating operator emits the rows that have changed. One that only
   // combines rows ahead of an exchange emits all that it holds, also under memory pressure, and has no snapshot.
   virtual void Flush(OperatorOutput& /*output*/) {}
+
+  // For an OperatorStep that `can_rewrite_results`, after Restore. Makes the current rows of all keys due, so that a
+  // new sink gets the whole table. Snapshots include that work.
+  virtual void RewriteResults() { LOCKSTEP_CHECK(false, "the operator cannot rewrite its results"); }
 
   // Moves values of single groups that have at least about `min_bytes` into pages, if it can. The runtime calls this
   // under memory pressure if a few groups have most of the state. It may take as long as a Snapshot and a Restore.

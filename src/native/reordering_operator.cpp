@@ -125,6 +125,7 @@ class ReorderingOperator final : public Operator {
   }
 
   void Flush(OperatorOutput& output) override { inner_operator_->Flush(output); }
+  void RewriteResults() override { inner_operator_->RewriteResults(); }
   void SpillLargeValues(size_t min_bytes) override { inner_operator_->SpillLargeValues(min_bytes); }
 
   // The unpaged runs arrived after all others, so merging them keeps the order of equal sort keys.

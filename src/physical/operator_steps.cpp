@@ -184,7 +184,7 @@ OperatorFactory PlanPlainShard(const ReplacedNode& node, OperatorStep& step, Str
 
 ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
   if (node.mode == ExecutionMode::kNative && IsUpdatingNode(*node.logical)) {
-    step.spills_itself = true;
+    step.spills_itself = step.can_rewrite_results = true;
     const ChangeEmission emission = node.has_skippable_changes ? ChangeEmission::kEachChange : ChangeEmission::kMerged;
     return [logical = node.logical, emission](const OperatorContext& context) {
       return HasOperation<TopNNode>(*logical)

@@ -114,6 +114,7 @@ struct OperatorStep {
   bool has_small_state = false;
   // The operator keeps the bulk of its state in OperatorContext::pages, so the runtime never spills it by key group.
   bool spills_itself = false;
+  bool can_rewrite_results = false;  // See Operator::RewriteResults.
   // Queries can join and leave it under one `state_id`, which changes the columns and the filter of its input.
   bool is_shareable = false;
   // A filter may share an input column with an equal key or argument, unless another operator has its comparisons too.

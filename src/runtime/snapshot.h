@@ -142,8 +142,9 @@ struct ShardState {
   bool has_due_work = false;  // Always set for spilled state.
   bool is_spilled_and_not_due = false;
   std::vector<Block> blocks;
-  bool has_shared_log = false;  // The blocks include logged input rows of an OperatorStep that `is_shareable`.
-  size_t key_column_count = 0;  // Of the blocks' rows. Only in a snapshot.
+  bool has_shared_log = false;    // The blocks include logged input rows of an OperatorStep that `is_shareable`.
+  size_t key_column_count = 0;    // Of the blocks' rows. Only in a snapshot.
+  bool rewrites_results = false;  // Only in a restore. See Operator::RewriteResults.
 };
 
 // One node's part of a checkpoint.

@@ -18,6 +18,7 @@
 #include "formats/compression.h"
 #include "job_change/due_results.h"
 #include "job_change/separate_scopes.h"
+#include "job_change/updated_tables.h"
 #include "migration/state_migration.h"
 
 namespace lockstep {
@@ -125,6 +126,7 @@ void AttemptRunner::Start() {
         restoration.state = OpenCheckpoint(cache, manifest, restoration.assignment.key_groups.ListRanges(node_index),
                                            cache->copies_all_blocks());
         AddMigratedStates(cache, manifest, *restoration.compiled_plan.plan, restoration.state.restored);
+        RequestResultRewrites(*restoration.compiled_plan.plan, manifest, restoration.state.restored);
         restoration.ReadUnpublishedParts(*store, node_index, node_count);
         return restoration;
       },

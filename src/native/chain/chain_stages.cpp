@@ -75,6 +75,7 @@ class TimerStage : public Operator {
   }
 
   void Flush(OperatorOutput& output) override { inner_->Flush(output); }
+  void RewriteResults() override { inner_->RewriteResults(); }
   void SpillLargeValues(size_t min_bytes) override { inner_->SpillLargeValues(min_bytes); }
   void MoveHeldRowsToPages(PageAllocator& pages) override { inner_->MoveHeldRowsToPages(pages); }
   void Snapshot(StateWriter& writer) override { inner_->Snapshot(writer); }

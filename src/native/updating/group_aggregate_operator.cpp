@@ -77,9 +77,9 @@ class GroupProgram final : public RecordCodec {
 class GroupAggregateOperator final : public UpdatingOperator {
  public:
   GroupAggregateOperator(const std::shared_ptr<const GroupProgram>& program, const GroupAggregateNode& aggregate,
-                         const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline,
+                         const Schema& input, const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline,
                          ChangeEmission emission)
-      : UpdatingOperator(program, aggregate, pages, timeline, emission), program_(program) {
+      : UpdatingOperator(program, aggregate, input, pages, timeline, emission), program_(program) {
     for (const DistinctFilter::Definition& definition : program->distinct_filters()) {
       const size_t table_id = distinct_filters_.size() + 1;
       AddTable(distinct_filters_.emplace_back(aggregate.key_columns, definition, table_id, pages, expiry()).table());
@@ -121,8 +121,9 @@ class GroupAggregateOperator final : public UpdatingOperator {
 std::unique_ptr<Operator> CreateGroupAggregateOperator(const LogicalNode& node,
                                                        const std::shared_ptr<PageAllocator>& pages,
                                                        const TimelineView* timeline, ChangeEmission emission) {
-  return std::make_unique<GroupAggregateOperator>(
-      std::make_shared<GroupProgram>(node), std::get<GroupAggregateNode>(node.operation), pages, timeline, emission);
+  return std::make_unique<GroupAggregateOperator>(std::make_shared<GroupProgram>(node),
+                                                  std::get<GroupAggregateNode>(node.operation),
+                                                  node.inputs.front()->schema, pages, timeline, emission);
 }
 
 }  // namespace lockstep

@@ -180,6 +180,12 @@ void RecordTable::TakePendingKeys(absl::FunctionRef<void(Batch keys, std::span<c
   });
 }
 
+Batch RecordTable::ScanFlushedKeys(std::span<const DataType> key_types, std::optional<uint64_t>& scan_hash) {
+  std::vector<std::string> keys;
+  scan_hash = runs_.ScanKeys(scan_hash.value(), kSliceRowCount, [&](std::string_view key) { keys.emplace_back(key); });
+  return {keys.size(), DecodeRows(key_types, {keys.begin(), keys.end()})};
+}
+
 size_t RecordTable::GetTableBytes() const {
   return keys_.GetByteSize() + heap_bytes_ + pending_slots_.capacity() * sizeof(uint32_t) + change_log_.GetByteSize();
 }

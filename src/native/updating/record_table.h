@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -76,6 +77,10 @@ class RecordTable {
 
   // Empties that set. Calls `consume` with its keys, some at a time, and their records, which it may change.
   void TakePendingKeys(absl::FunctionRef<void(Batch keys, std::span<char* const> records)> consume);
+
+  // Returns some of the keys that have been flushed, of `key_types`, from the position `scan_hash`, which starts at 0.
+  // Advances it, or resets it at the end. The result can have repeated keys, and those of expired records.
+  Batch ScanFlushedKeys(std::span<const DataType> key_types, std::optional<uint64_t>& scan_hash);
 
   bool NeedsFlush() const;
   // No key may be pending.

@@ -102,7 +102,7 @@ class TopNOperator final : public UpdatingOperator {
  public:
   TopNOperator(const TopNNode& top, const Schema& input, const std::shared_ptr<PageAllocator>& pages,
                const TimelineView* timeline, ChangeEmission emission)
-      : UpdatingOperator(std::make_shared<RankListCodec>(), top, pages, timeline, emission),
+      : UpdatingOperator(std::make_shared<RankListCodec>(), top, input, pages, timeline, emission),
         top_(top),
         input_types_(GetColumnTypes(input)) {}
 
@@ -155,6 +155,10 @@ class TopNOperator final : public UpdatingOperator {
   }
 
  private:
+  void MarkRowsUnemitted(std::span<char* const> records) override {
+    for (const char* record : records) FindList(record)->emitted_count = 0;
+  }
+
   // The result is valid until the next call.
   std::string_view EncodeSortKey(const Batch& input, size_t row) {
     sort_key_.clear();

@@ -11,6 +11,9 @@ namespace {
 // Takes the place of a table id in the header that has StateExpiry::first_clock.
 constexpr uint32_t kClockId = UINT32_MAX;
 constexpr uint64_t kClockBlockId = uint64_t{1} << 60;
+// Likewise for the position of a rewrite.
+constexpr uint32_t kRewriteId = UINT32_MAX - 1;
+constexpr uint64_t kRewriteBlockId = kClockBlockId + 1;
 
 // Returns the length of the longest prefix of `slots` in which none repeats.
 size_t CountDistinctPrefix(std::span<const uint32_t> slots) {
@@ -23,7 +26,7 @@ size_t CountDistinctPrefix(std::span<const uint32_t> slots) {
 
 }  // namespace
 
-void UpdatingOperator::Advance(int64_t /*watermark*/, size_t /*row_budget*/, OperatorOutput& output) {
+void UpdatingOperator::Advance(int64_t /*watermark*/, size_t row_budget, OperatorOutput& output) {
   if (expiry_.ttl_ms != 0) {
     for (int64_t number = timeline_->applied_number();
          expiry_.first_clock == kMinWatermark && number <= timeline_->last_number(); ++number) {
@@ -31,13 +34,55 @@ void UpdatingOperator::Advance(int64_t /*watermark*/, size_t /*row_budget*/, Ope
     }
     for (RecordTable* table : tables_) table->DropExpiredRuns(timeline_->GetClock(timeline_->applied_number()));
   }
+  if (rewrite_hash_) ContinueRewrite(row_budget, output);
   LimitTable(output);
   for (RecordTable* table : std::span(tables_).subspan(1)) {
     if (table->NeedsFlush()) table->FlushToRuns();
   }
 }
 
+void UpdatingOperator::StartRewrite(uint64_t first_hash) {
+  rewrite_hash_ = std::min(rewrite_hash_.value_or(first_hash), first_hash);
+  has_unflushed_restored_keys_ = true;
+}
+
+void UpdatingOperator::ContinueRewrite(size_t row_budget, OperatorOutput& output) {
+  if (std::exchange(has_unflushed_restored_keys_, false)) {
+    Flush(output);
+    table_.FlushToRuns();
+  }
+  for (size_t key_count = 0; rewrite_hash_ && key_count <= row_budget;) {
+    const Batch keys = table_.ScanFlushedKeys(key_types_, rewrite_hash_);
+    if (keys.row_count == 0) continue;
+    key_count += keys.row_count;
+    std::vector<uint32_t> slots(keys.row_count);
+    std::vector<char*> records(keys.row_count);
+    table_.LoadRecords({keys.columns, keys.row_count}, RowList(0, keys.row_count), slots.data(), records.data());
+    // The runs may have dropped a later record of an expired key.
+    size_t live_count = 0;
+    for (size_t index = 0; index < keys.row_count; ++index) {
+      if (expiry_.ttl_ms != 0 && table_.IsExpired(records[index], timeline_->GetClock(timeline_->applied_number())))
+        continue;
+      slots[live_count] = slots[index];
+      records[live_count++] = records[index];
+    }
+    slots.resize(live_count);
+    records.resize(live_count);
+    table_.MarkChanged(slots, records);
+    table_.MarkPending(slots, records);
+    MarkRowsUnemitted(records);
+    Flush(output);
+    LimitTable(output);
+  }
+}
+
 void UpdatingOperator::Snapshot(StateWriter& writer) {
+  if (rewrite_hash_) {
+    std::string header;
+    ByteWriter(header).Write(kRewriteId);
+    ByteWriter(header).Write(*rewrite_hash_);
+    writer.Add(kRewriteBlockId, {std::move(header)});
+  }
   if (expiry_.ttl_ms != 0) {
     std::string header;
     ByteWriter(header).Write(kClockId);
@@ -50,6 +95,7 @@ void UpdatingOperator::Snapshot(StateWriter& writer) {
 void UpdatingOperator::Restore(const StateBlock& block) {
   ByteReader header(block.header);
   const auto table_id = header.Read<uint32_t>();
+  if (table_id == kRewriteId) return StartRewrite(header.Read<uint64_t>());
   if (table_id != kClockId) return tables_.at(table_id)->Restore(block);
   expiry_.first_clock = std::max(expiry_.first_clock, header.Read<int64_t>());
 }

@@ -26,17 +26,19 @@ std::unique_ptr<Operator> CreateTopNOperator(const LogicalNode& node, const std:
 // Their base: an operator without timers, and with one record for each key.
 class UpdatingOperator : public Operator {
  public:
-  UpdatingOperator(std::shared_ptr<const RecordCodec> codec, const auto& operation,
+  UpdatingOperator(std::shared_ptr<const RecordCodec> codec, const auto& operation, const Schema& input,
                    const std::shared_ptr<PageAllocator>& pages, const TimelineView* timeline, ChangeEmission emission)
       : key_columns_(operation.key_columns),
+        key_types_(SelectElements(GetColumnTypes(input), key_columns_)),
         emission_(emission),
         timeline_(timeline),
         expiry_{operation.state_ttl_ms.value_or(0)},
         table_(std::move(codec), key_columns_.size(), key_columns_.size(), /*table_id=*/0, pages, expiry_) {}
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) final;
-  bool HasDueWork(int64_t /*watermark*/) const final { return false; }
-  int64_t GetOutputWatermark(int64_t watermark) const final { return watermark; }
+  bool HasDueWork(int64_t /*watermark*/) const final { return rewrite_hash_.has_value(); }
+  int64_t GetOutputWatermark(int64_t watermark) const final { return rewrite_hash_ ? kMinWatermark : watermark; }
+  void RewriteResults() final { StartRewrite(0); }
   void Snapshot(StateWriter& writer) final;
   void Restore(const StateBlock& block) final;
   OperatorMetrics GetMetrics() const final;
@@ -46,6 +48,9 @@ class UpdatingOperator : public Operator {
 
   // Calls `visit` with the slots and records of the rows of `input`, for up to kChunkRowCount rows at a time.
   void VisitChunks(const Batch& input, OperatorOutput& output, ChunkVisitor visit);
+
+  // Makes the next Flush emit all rows of the pending `records`, and not only those that have changed.
+  virtual void MarkRowsUnemitted(std::span<char* const> /*records*/) {}
 
   RecordTable& table() { return table_; }
   const StateExpiry& expiry() const { return expiry_; }
@@ -58,13 +63,20 @@ class UpdatingOperator : public Operator {
 
  private:
   void LimitTable(OperatorOutput& output);
+  void StartRewrite(uint64_t first_hash);
+  void ContinueRewrite(size_t row_budget, OperatorOutput& output);
 
   const std::vector<int> key_columns_;
+  const std::vector<DataType> key_types_;
   const ChangeEmission emission_;
   const TimelineView* timeline_;
   StateExpiry expiry_;
   RecordTable table_;
   std::vector<RecordTable*> tables_ = {&table_};  // By id.
+  // During RewriteResults: the keys from this hash on have yet to be emitted. A key may be emitted again after a
+  // rescale, which an upsert tolerates.
+  std::optional<uint64_t> rewrite_hash_;
+  bool has_unflushed_restored_keys_ = false;  // The rewrite scans only the runs.
 };
 
 }  // namespace lockstep

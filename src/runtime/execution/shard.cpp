@@ -94,6 +94,7 @@ void Shard::Restore(std::vector<const ShardState<RestoredBlock>*> stored, Durati
     const auto has_due_work = [](const auto* state) { return state->has_due_work; };
     const std::span states(first, has_due_work(*first) ? first + 1 : std::find_if(first, stored.end(), has_due_work));
     if (!RestoreFragment(states, /*is_resident=*/true)) RestoreFragment(states, /*is_resident=*/false);
+    if (states.front()->rewrites_results) fragments_.back().RewriteResults();
     first += std::ssize(states);
   }
   UpdateMetrics();

@@ -53,6 +53,7 @@ class Fragment {
   // These require a resident fragment. Advance does nothing until the log is replayed.
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output);
   void Flush(OperatorOutput& output) { operator_->Flush(output); }
+  void RewriteResults() { operator_->RewriteResults(); }
   bool HasDueWork(int64_t watermark) const { return !log_.empty() || operator_->HasDueWork(watermark); }
 
   int64_t GetOutputWatermark(int64_t watermark) const;

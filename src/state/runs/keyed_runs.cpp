@@ -108,6 +108,21 @@ void KeyedRuns::ScanKey(const RunProbe& probe, absl::FunctionRef<void(const RunE
   }
 }
 
+std::optional<uint64_t> KeyedRuns::ScanKeys(uint64_t first_hash, size_t max_entry_count,
+                                            absl::FunctionRef<void(std::string_view key)> visit) {
+  LoadRestoredSegments();
+  RunMergeCursor cursor(kMaxReadSize, /*downloads_segments=*/true);
+  VisitRuns([&](const HashRun& run) {
+    cursor.AddRun({std::ranges::lower_bound(run, first_hash, {}, &RunSlice::last_hash), run.end()}, first_hash);
+  });
+  size_t entry_count = 0;
+  for (uint64_t hash = first_hash; const RunEntry* entry = cursor.ReadEntry(); hash = entry->hash) {
+    if (entry_count++ >= max_entry_count && entry->hash != hash) return entry->hash;
+    visit(entry->key);
+  }
+  return std::nullopt;
+}
+
 void KeyedRuns::ContinueMerges(size_t added_entry_count) {
   merge_credit_ += kMergedEntriesPerAddedEntry * static_cast<int64_t>(added_entry_count);
   for (size_t tier_index = 0; tier_index < tiers_.size(); ++tier_index) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -44,6 +45,11 @@ class KeyedRuns {
 
   // Calls `visit` with the entries of `probe` by time, and for equal times in the order in which they were added.
   void ScanKey(const RunProbe& probe, absl::FunctionRef<void(const RunEntry& entry)> visit);
+
+  // Calls `visit` with the key of about `max_entry_count` entries, by ascending hash from `first_hash`. Keys can repeat
+  // or have expired. Returns the next hash, or nothing at the end.
+  std::optional<uint64_t> ScanKeys(uint64_t first_hash, size_t max_entry_count,
+                                   absl::FunctionRef<void(std::string_view key)> visit);
 
   // Does the share of the pending merges that `added_entry_count` new entries of the mutable table pay for.
   void ContinueMerges(size_t added_entry_count);

@@ -3,6 +3,7 @@
 import json
 import random
 import time
+import uuid
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -24,8 +25,8 @@ INSERT INTO ranks SELECT * FROM (SELECT k, ROW_NUMBER() OVER (PARTITION BY k ORD
 WHERE r <= 3;
 """
 SCHEMA = """
-CREATE TABLE totals (k int PRIMARY KEY, a bigint, b bigint);
-CREATE TABLE ranks (k int, a bigint, b bigint, PRIMARY KEY (k, a));
+CREATE TABLE totals_{suffix} (k int PRIMARY KEY, a bigint, b bigint);
+CREATE TABLE ranks_{suffix} (k int, a bigint, b bigint, PRIMARY KEY (k, a));
 """
 SINKS = ("totals", "ranks")
 
@@ -82,15 +83,18 @@ class TopicSinks:
 class DatabaseSinks:
     def __init__(self, database):
         self.database = database
-        self.get_options = database.get_table_options
-        database.execute_sql(SCHEMA)
+        self.suffix = uuid.uuid4().hex[:8]
+        database.execute_sql(SCHEMA.format(suffix=self.suffix))
+
+    def get_options(self, name):
+        return self.database.get_table_options(f"{name}_{self.suffix}")
 
     def read_table(self, name):
-        lines = self.database.execute_sql(f"SELECT concat_ws(' ', k, a, b) FROM {name}")
+        lines = self.database.execute_sql(f"SELECT concat_ws(' ', k, a, b) FROM {name}_{self.suffix}")
         return sorted(tuple(map(int, line.split())) for line in lines)
 
     def replace_total(self, row):
-        self.database.execute_sql(f"UPDATE totals SET a = {row[1]}, b = {row[2]} WHERE k = {row[0]}")
+        self.database.execute_sql(f"UPDATE totals_{self.suffix} SET a = {row[1]}, b = {row[2]} WHERE k = {row[0]}")
 
 
 @pytest.fixture
@@ -151,7 +155,6 @@ def test_an_edit_cannot_leave_a_table_incomplete(tmp_path, kafka, driver, bids):
     for text, replacement, reason in (
         ("SUM(v)", "SUM(v) + 1", "a change of its expressions"),
         ("SUM(v)", "MAX(v)", "a start in a running job"),
-        (sinks.topics["totals"], create_topic(driver), "a change of its destination"),
     ):
         (tmp_path / "job.sql").write_text(sql.replace(text, replacement))
         result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS, timeout=60)
@@ -167,13 +170,52 @@ def test_an_edit_cannot_leave_a_table_incomplete(tmp_path, kafka, driver, bids):
         run_lockstep(tmp_path, "verify", "job.sql", *options)
 
 
+@pytest.mark.parametrize(
+    ("options", "settings"),
+    [([], ""), (["--memory-limit", "64KiB"], ""), ([], "SET 'table.exec.state.ttl' = '1 d';")],
+    ids=["in_memory", "spilled", "ttl"],
+)
+def test_a_restore_writes_the_whole_tables_to_new_sinks(options, settings, tmp_path, bids, create_sinks):
+    def write_job(sinks):
+        path = tmp_path / "job.sql"
+        bids.write_job(path, sinks)
+        top_n_without_ttl = (
+            "SELECT /*+ STATE_TTL('bids' = '0 s') */ k, ROW_NUMBER()" if settings else "SELECT k, ROW_NUMBER()"
+        )
+        path.write_text(settings + path.read_text().replace("SELECT k, ROW_NUMBER()", top_n_without_ttl))
+        return sinks
+
+    sinks = write_job(create_sinks())
+    bids.produce_bids(6000)
+    with RunningJob(tmp_path, "--nodes", 2, *options) as job:
+        wait_for_tables(job, bids, sinks)
+        job.stop()
+    run_lockstep(tmp_path, "savepoint", "create", "savepoint")
+    bids.produce_bids(20)
+    with RunningJob(tmp_path, *options) as job:
+        wait_for_tables(job, bids, sinks)
+        job.stop()
+
+    sinks = write_job(create_sinks())
+    options = [*options, "--store", "restored", "--from-savepoint", "savepoint", "--allow-changes"]
+    # Each attempt ends at its first checkpoint, which can precede the end of the rewrite.
+    for node_count in (3, 1):
+        with RunningJob(tmp_path, *options, "--nodes", node_count, "--batch-size", 1) as job:
+            job.wait_for_checkpoints(1)
+    with RunningJob(tmp_path, *options, "--nodes", 2) as job:
+        wait_for_tables(job, bids, sinks)
+        bids.produce_bids(20)
+        wait_for_tables(job, bids, sinks)
+        job.stop()
+
+
 def test_verify_accepts_a_checkpoint_with_buffered_rows_of_a_union(tmp_path, kafka, driver, database):
     """The memory limit makes the operator release fewer rows in an epoch than it receives."""
     topic = create_topic(driver)
     start_ms = int(time.time() * 1000) - 600_000
     messages = [Message(json.dumps({"k": index % 3000}), timestamp=start_ms + 5 * index) for index in range(60_000)]
     driver.produce(topic, messages)
-    database.execute_sql("CREATE TABLE totals (k int PRIMARY KEY, n bigint)")
+    database.execute_sql("CREATE TABLE totals_{suffix} (k int PRIMARY KEY, n bigint)")
     (tmp_path / "job.sql").write_text(f"""
         CREATE TABLE bids (k INT, ts TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', WATERMARK FOR ts AS ts)
         WITH ({format_options(get_table_options(kafka, topic))});
@@ -187,3 +229,34 @@ def test_verify_accepts_a_checkpoint_with_buffered_rows_of_a_union(tmp_path, kaf
             if is_stopped:
                 job.stop()
         run_lockstep(tmp_path, "verify", "job.sql")
+
+
+def test_the_rewrite_of_a_large_table_continues_after_kills(tmp_path, kafka, driver, database):
+    key_count = 150_000
+    topic = create_topic(driver)
+    driver.produce(topic, [Message(json.dumps({"k": key})) for key in range(key_count)])
+
+    def write_job(table_name):
+        database.execute_sql(f"CREATE TABLE {table_name} (k text PRIMARY KEY, n bigint)")
+        (tmp_path / "job.sql").write_text(
+            f"CREATE TABLE events (k STRING) WITH ({format_options(get_table_options(kafka, topic))});"
+            "CREATE TABLE totals (k STRING, n BIGINT, PRIMARY KEY (k) NOT ENFORCED) "
+            f"WITH ({format_options(database.get_table_options(table_name))});"
+            "INSERT INTO totals SELECT k, COUNT(*) FROM events GROUP BY k;"
+        )
+
+    write_job("first_totals")
+    with RunningJob(tmp_path, "--memory-limit", "8MiB") as job:
+        job.wait_until(lambda: database.count_rows("first_totals") == key_count, "all keys")
+        job.stop()
+    write_job("second_totals")
+    options = ["--allow-changes", "--checkpoint-interval", "1ms", "--batch-size", 16]
+    for node_count in (1, 3):
+        with RunningJob(tmp_path, *options, "--nodes", node_count) as job:
+            job.wait_for_checkpoints(1)
+    with RunningJob(tmp_path, *options, "--nodes", 2) as job:
+        job.wait_for_checkpoints(1)
+        job.stop()
+    assert database.execute_sql("SELECT concat_ws(' ', count(*), sum(n)) FROM second_totals") == [
+        f"{key_count} {key_count}"
+    ]
