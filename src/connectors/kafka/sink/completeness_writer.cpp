@@ -7,8 +7,7 @@ namespace lockstep {
 CompletenessWriter::CompletenessWriter(const std::shared_ptr<const KafkaSinkOptions>& options,
                                        const std::string& job_id)
     : commit_log_(options, job_id),
-      coordinator_(commit_log_.client(), options->GetTransactionalId(job_id, "complete"),
-                   options->transaction_timeout) {}
+      coordinator_(commit_log_.client(), commit_log_.GetTransactionalId("complete"), options->transaction_timeout) {}
 
 void CompletenessWriter::RaiseWatermark(const CompletenessMarker& marker) {
   const PublisherOptions publisher{.job_id = marker.job_id,

@@ -45,22 +45,21 @@ class KafkaPublisher final : public SinkPublisher {
   }
 
   void FenceEarlierPublishers() override {
-    KafkaClient client(sink_options_->connection_context);
+    SinkCommitLog commit_log(sink_options_, options_.job_id);
+    TransactionCoordinator coordinator = CreateCoordinator(commit_log);
     options_.confirm_ownership();
-    CreateCoordinator(client).InitializeProducer();
+    coordinator.InitializeProducer();
   }
 
  private:
-  TransactionCoordinator CreateCoordinator(KafkaClient& client) const {
-    return {client, sink_options_->GetTransactionalId(options_.job_id, std::to_string(options_.shard_index)),
+  TransactionCoordinator CreateCoordinator(SinkCommitLog& commit_log) const {
+    return {commit_log.client(), commit_log.GetTransactionalId(std::to_string(options_.shard_index)),
             sink_options_->transaction_timeout, options_.stop_token};
   }
 
   void TakeOverShard(const OutputUnit* unit) {
-    if (!commit_log_) {
-      commit_log_.emplace(sink_options_, options_.job_id);
-      coordinator_.emplace(CreateCoordinator(commit_log_->client()));
-    }
+    if (!commit_log_) commit_log_.emplace(sink_options_, options_.job_id);
+    if (!coordinator_) coordinator_.emplace(CreateCoordinator(*commit_log_));
     // A stale node must not fence the current one. If it does so between these two checks, it writes nothing, and the
     // current one takes the shard over again.
     while (!producer_) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/sink/marker_topic.h"
@@ -14,6 +15,7 @@ namespace {
 // Successive generations write their intents under different keys, so that compaction does not replace an intent by the
 // delayed one of a fenced publisher (journal/bug-413-marker-keys.md).
 constexpr uint64_t kIntentSlotCount = 8;
+constexpr const char* kTopicScopeField = "has_topic_scope";  // Of a claim. Absent up to release 0.4.0.
 constexpr std::chrono::seconds kSettingsRefreshInterval{1};
 constexpr std::chrono::seconds kUnreadableSettingsRetryInterval{600};
 
@@ -58,10 +60,13 @@ ClaimedDestination SinkCommitLog::Claim(const SinkClaim& claim) {
   Markers markers = log_.ReadFromStart().committed;
   if (claim.is_new && FindOwner(markers).empty()) {
     // Each job writes a key of its own, so compaction keeps the first claim.
-    log_.Write(GetClaimPrefix() + job_id_, {{"topic", options_->topic}, {"job_id", job_id_}});
+    log_.Write(
+        GetClaimPrefix() + job_id_,
+        {{"topic", options_->topic}, {"job_id", job_id_}, {kTopicScopeField, claim.history.last_checkpoint_id != 0}});
     markers = log_.ReadFromStart().committed;
   }
   CheckOwner(markers);
+  AdoptWriterScope(markers);
   CheckHistory(markers, {.confirm_ownership = [] {}, .history = claim.history});
   ClaimedDestination destination{.id = GetDestinationId(), .description = DescribeDestination()};
   const int64_t claim_offset = markers.at(GetClaimPrefix() + job_id_).offset;
@@ -89,9 +94,12 @@ MarkerWatermarks SinkCommitLog::ReadCompleteness() {
 }
 
 std::map<int, PublishedSegments> SinkCommitLog::ReadShardProgress() {
+  const Markers markers = log_.ReadWithoutBarrier().committed;
+  AdoptWriterScope(markers);
+  if (!writer_scope_) return {};
   const std::string prefix = GetProgressPrefix();
   std::map<int, PublishedSegments> shards;
-  for (const Markers markers = log_.ReadWithoutBarrier().committed; const auto& [key, marker] : markers) {
+  for (const auto& [key, marker] : markers) {
     int shard_index = 0;
     if (!key.starts_with(prefix) || !absl::SimpleAtoi(key.substr(prefix.size()), &shard_index)) continue;
     const PublishProgress progress = ParseMarker(key, marker, DecodeProgress);
@@ -112,6 +120,7 @@ PublishedMarker SinkCommitLog::FindCompleteness(const Markers& markers) const {
 const MarkerSnapshot& SinkCommitLog::ReadCheckedMarkers(const PublisherOptions& publisher) {
   const MarkerSnapshot& markers = log_.ReadFromStart();
   CheckOwner(markers.committed);
+  AdoptWriterScope(markers.committed);
   if (publisher.destination_id && publisher.destination_id != GetDestinationId()) {
     throw JobError("{} is not the topic that the leader claimed; give all nodes the same brokers, and resume the job",
                    DescribeDestination());
@@ -238,6 +247,30 @@ std::string SinkCommitLog::DescribeDestination() const {
   return fmt::format("topic '{}' of sink `{}`", options_->topic, options_->table_name);
 }
 
+std::string SinkCommitLog::GetTransactionalId(std::string_view writer_name) {
+  if (!writer_scope_) AdoptWriterScope(log_.ReadWithoutBarrier().committed);
+  if (!writer_scope_) {
+    const Markers& markers = log_.ReadFromStart().committed;
+    CheckOwner(markers);
+    AdoptWriterScope(markers);
+  }
+  return fmt::format("{}-{}-{}-{}", options_->transactional_id_prefix, job_id_, GetWriterScope(), writer_name);
+}
+
+void SinkCommitLog::AdoptWriterScope(const Markers& markers) {
+  const auto claim = markers.find(GetClaimPrefix() + job_id_);
+  if (claim == markers.end()) return;
+  const std::string& topic = options_->topic;
+  writer_scope_ = claim->second.value.value(kTopicScopeField, false)
+                      ? fmt::format("{}-{:016x}", options_->table_name, XXH3_64bits(topic.data(), topic.size()))
+                      : options_->table_name;
+}
+
+const std::string& SinkCommitLog::GetWriterScope() const {
+  LOCKSTEP_CHECK(writer_scope_.has_value(), "the claim of {} has not been read", DescribeDestination());
+  return *writer_scope_;
+}
+
 // A topic's id is a random UUID.
 uint64_t SinkCommitLog::GetDestinationId() const {
   uint64_t id = 0;
@@ -285,15 +318,15 @@ std::string SinkCommitLog::GetCompletenessPrefix() const { return fmt::format("c
 std::string SinkCommitLog::GetCompletenessKey() const { return GetCompletenessPrefix() + options_->table_name; }
 
 std::string SinkCommitLog::GetProgressPrefix() const {
-  return fmt::format("progress/{}/{}/", job_id_, options_->table_name);
+  return fmt::format("progress/{}/{}/", job_id_, GetWriterScope());
 }
 
 std::string SinkCommitLog::GetTakeoverKey(int shard_index) const {
-  return fmt::format("takeover/{}/{}/{}", job_id_, options_->table_name, shard_index);
+  return fmt::format("takeover/{}/{}/{}", job_id_, GetWriterScope(), shard_index);
 }
 
 std::string SinkCommitLog::GetIntentPrefix(int shard_index) const {
-  return fmt::format("intent/{}/{}/{}/", job_id_, options_->table_name, shard_index);
+  return fmt::format("intent/{}/{}/{}/", job_id_, GetWriterScope(), shard_index);
 }
 
 std::string SinkCommitLog::FindOwner(const Markers& markers) const {

@@ -30,10 +30,6 @@ struct KafkaSinkOptions {
 
   // May block.
   size_t GetBatchSizeLimit() const { return std::min(max_batch_size, validator->GetMaxBatchSize()); }
-
-  std::string GetTransactionalId(std::string_view job_id, std::string_view writer_name) const {
-    return fmt::format("{}-{}-{}-{}", transactional_id_prefix, job_id, table_name, writer_name);
-  }
 };
 
 // What the marker topic shows of a transaction's progress marker.
@@ -71,6 +67,9 @@ class SinkCommitLog {
   const std::string& job_id() const { return job_id_; }
   bool has_retried_write() const { return log_.has_retried_write(); }
   std::string DescribeDestination() const;
+
+  // Reads the job's claim unless it is known, and throws as Claim does.
+  std::string GetTransactionalId(std::string_view writer_name);
 
   // As in Sink.
   ClaimedDestination Claim(const SinkClaim& claim);
@@ -137,12 +136,19 @@ class SinkCommitLog {
   // Returns the job that claimed the output topic first, or an empty string.
   std::string FindOwner(const Markers& markers) const;
   void CheckOwner(const Markers& markers) const;
+  // Sets `writer_scope_` if `markers` have the job's claim.
+  void AdoptWriterScope(const Markers& markers);
+  const std::string& GetWriterScope() const;
 
   std::shared_ptr<const KafkaSinkOptions> options_;
   std::string job_id_;
   KafkaClient client_;
   TopicMetadata output_topic_;
   MarkerLog log_;
+  // Part of the transactional ids and of the progress keys. It is the table's name, and for a topic that the job has
+  // gained after a checkpoint also a hash of the topic's name. So the copies of a job that write other topics share
+  // neither, and those that write the same one fence each other (journal/bug-516-trial-producers.md).
+  std::optional<std::string> writer_scope_;
   std::chrono::steady_clock::time_point next_settings_refresh_time_;
 };
 
