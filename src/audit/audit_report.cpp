@@ -12,6 +12,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/expired_audit.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/storage_id.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/line_staging.h"
 
@@ -157,12 +158,15 @@ AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const Phy
                          {"is_expired", true}};
     add_lines(record.dump() + '\n');
   };
-  const auto read_trail = [&](ObjectStore& trail_store, const proto::Manifest& checkpoint) {
-    ReadAuditTrail(trail_store, job.record.job_id(), checkpoint, add_lines);
-    ReadExpiredPositions(trail_store, job.record.job_id(), add_expired_record);
+  const auto read_trail = [&](ObjectStore& trail_store, const proto::JobRecord& record,
+                              const proto::Manifest& checkpoint) {
+    ReadAuditTrail(trail_store, record, checkpoint, add_lines);
+    for (const proto::TrailRange& range : ListTrailRanges(record, checkpoint.checkpoint_id()))
+      ReadExpiredPositions(trail_store, range.storage_id(), add_expired_record);
   };
-  read_trail(store, job.manifest);
-  for (const PredecessorTrail& trail : ListPredecessorTrails(job.record)) read_trail(*trail.store, trail.checkpoint);
+  read_trail(store, job.record, job.manifest);
+  for (const PredecessorTrail& trail : ListPredecessorTrails(job.record))
+    read_trail(*trail.store, trail.record, trail.checkpoint);
   for (const Json& record : ListAppendedSkips(job.manifest, plan.logical_plan)) add_lines(record.dump() + '\n');
 
   std::map<int64_t, PartitionTotals> totals = CountPartitionRecords(job.manifest, plan.logical_plan);

@@ -22,7 +22,7 @@ std::map<int, std::string> FindMissingInput(ObjectStore& store, const StoredJob&
                                             const JobConnectors& connectors, const std::map<int, TableInput>& inputs,
                                             const std::map<int, std::optional<int64_t>>& min_window_starts,
                                             int thread_count) {
-  const RowCountsByPartition counts = ReadRowCounts(store, job.record.job_id(), job.manifest, connectors);
+  const RowCountsByPartition counts = ReadRowCounts(store, job.record, job.manifest, connectors);
   std::map<int, std::optional<std::string>> removals;        // By table index.
   std::map<std::pair<int, int64_t>, std::string> omissions;  // By table index and least event time.
   std::map<int, std::string> reasons;

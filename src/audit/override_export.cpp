@@ -54,7 +54,7 @@ std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob&
   const std::vector<TablePtr>& tables = plan.logical_plan.tables;
   std::vector<nlohmann::json> lines;
   if (auto table_names = EncodeTableNames(plan.logical_plan, plan.connectors)) lines.push_back(std::move(*table_names));
-  RowCountsByPartition row_counts = ReadRowCounts(store, job.record.job_id(), job.manifest, plan.connectors);
+  RowCountsByPartition row_counts = ReadRowCounts(store, job.record, job.manifest, plan.connectors);
   for (const auto& [table_index, source] : plan.connectors.sources) {
     const TableDefinition& table = *tables[table_index];
     int index = 0;
@@ -63,7 +63,7 @@ std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob&
       lines.push_back(EncodePartitionName(table, index++, partition));
     }
   }
-  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
+  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record, job.manifest);
   AppendEmptyPartitionEnds(job.manifest, overrides);
   DeferTableEnds(plan.connectors, overrides);
   for (const WatermarkOverride& entry : overrides) {

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/storage_id.h"
+#include "checkpoint/store_layout.h"
 
 namespace lockstep {
 
@@ -23,12 +25,18 @@ std::vector<PredecessorTrail> ListPredecessorTrails(proto::JobRecord job) {
       break;
     }
     const proto::JobRecord* predecessor = FindJob(entry, job.predecessor().name());
-    if (predecessor == nullptr || predecessor->job_id() != job.job_id() ||
-        !visited_keys.insert(predecessor->restored_manifest_key()).second) {
-      break;
-    }
+    if (predecessor == nullptr || !visited_keys.insert(predecessor->restored_manifest_key()).second) break;
+    // The record of that name may be a later one, which has inherited the predecessor's trail.
+    const std::vector<proto::TrailRange> ranges = ListTrailRanges(*predecessor, job.restored_checkpoint_id());
+    const auto range = std::ranges::find_if(ranges, [&](const proto::TrailRange& candidate) {
+      return job.restored_manifest_key().starts_with(GetManifestPrefix(candidate.storage_id()));
+    });
+    if (range == ranges.end()) break;
+    trail.record.set_storage_id(range->storage_id());
+    trail.record.mutable_inherited_trails()->Assign(ranges.begin(), range);
     trail.checkpoint.set_checkpoint_id(job.restored_checkpoint_id());
     trails.push_back(std::move(trail));
+    if (range->storage_id() != GetStorageId(*predecessor)) break;
     job = *predecessor;
   }
   return trails;

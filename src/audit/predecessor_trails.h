@@ -11,6 +11,7 @@ namespace lockstep {
 // The part of a job's audit trail that has stayed in the store of a predecessor.
 struct PredecessorTrail {
   std::shared_ptr<ObjectStore> store;
+  proto::JobRecord record;     // Only with the storage id and the inherited trails.
   proto::Manifest checkpoint;  // Only with the id of the checkpoint that its successor has inherited.
 };
 

@@ -1,13 +1,14 @@
 #include "audit/reconciliation_log.h"
 
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
 
 namespace lockstep {
 
-ReconciliationLog::ReconciliationLog(ObjectStore& store, const std::string& job_id, int sink_index)
-    : store_(store), key_prefix_(fmt::format("{}{}-", GetReconciliationPrefix(job_id), sink_index)) {
+ReconciliationLog::ReconciliationLog(ObjectStore& store, const proto::JobRecord& job, int sink_index)
+    : store_(store), key_prefix_(fmt::format("{}{}-", GetReconciliationPrefix(GetStorageId(job)), sink_index)) {
   const std::vector<ObjectInfo> objects = store.List(key_prefix_, "");
   if (objects.empty()) return;
   const std::string& key = objects.back().key;

@@ -14,7 +14,7 @@ namespace lockstep {
 class ReconciliationLog {
  public:
   // `store` must outlive the object.
-  ReconciliationLog(ObjectStore& store, const std::string& job_id, int sink_index);
+  ReconciliationLog(ObjectStore& store, const proto::JobRecord& job, int sink_index);
 
   const proto::Reconciliation& last_entry() const { return last_entry_; }
 

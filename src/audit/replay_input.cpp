@@ -95,7 +95,7 @@ std::optional<std::string> FindRemovedStoredInput(const RowCountsByPartition& co
 
 void CheckRemovedInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
                        const JobConnectors& connectors, const ReferenceOptions& options, std::string_view remedy) {
-  RowCountsByPartition counts = ReadRowCounts(store, job.record.job_id(), job.manifest, connectors);
+  RowCountsByPartition counts = ReadRowCounts(store, job.record, job.manifest, connectors);
   for (const auto& [index, input] : options.inputs) {
     // CheckDeletedTopics and RecentInput::later_start_offsets cover these.
     for (const auto& entry : FindDeletedPositions(job.manifest, *plan.tables[index], *connectors.sources.at(index))) {
@@ -144,7 +144,7 @@ int64_t FindMaxEventTimeBefore(ObjectStore& store, const StoredJob& job, int64_t
     return false;
   };
   if (precedes_offset(job.manifest)) return max_event_time;
-  const std::vector<std::string> keys = ListPositionKeys(store, job.record.job_id(), job.manifest.checkpoint_id());
+  const std::vector<std::string> keys = ListPositionKeys(store, job.record, job.manifest.checkpoint_id());
   std::ignore = std::ranges::partition_point(
       keys, [&](const std::string& key) { return precedes_offset(ReadManifest(store, key)); });
   return max_event_time;

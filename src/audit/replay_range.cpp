@@ -27,9 +27,8 @@ bool FollowsOutlierOfRange(ObjectStore& store, const StoredJob& job, const Logic
   for (const auto& [table_index, table] : ListScannedTables(root)) {
     std::vector<OutlierRange> outliers;
     try {
-      outliers = ListOutlierRanges(*table, entry.progress(), [&](const auto& consume) {
-        ReadAuditTrail(store, job.record.job_id(), entry, consume);
-      });
+      outliers = ListOutlierRanges(*table, entry.progress(),
+                                   [&](const auto& consume) { ReadAuditTrail(store, job.record, entry, consume); });
     } catch (const PlanError&) {
       continue;  // Their times have expired with the audit trail. At worst, a row is reported as different.
     }
@@ -65,7 +64,7 @@ bool FollowsRange(const proto::Manifest& entry, const proto::Manifest& manifest,
 // Watermarks do not decrease, so a binary search reads only a few entries.
 ReplayRange FindReplayRange(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
                             const std::vector<QueryRange>& queries) {
-  const std::vector<std::string> keys = ListPositionKeys(store, job.record.job_id(), job.manifest.checkpoint_id());
+  const std::vector<std::string> keys = ListPositionKeys(store, job.record, job.manifest.checkpoint_id());
   const auto select_entry = [&](const std::string& key, const auto& is_eligible,
                                 std::optional<proto::Manifest>& selected) {
     proto::Manifest entry = ReadManifest(store, key);

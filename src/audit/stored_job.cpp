@@ -79,7 +79,7 @@ std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan&
 
 std::vector<WatermarkOverride> ReadOverridesWithCut(ObjectStore& store, const StoredJob& job) {
   using Kind = WatermarkOverride::Kind;
-  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
+  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record, job.manifest);
   for (const proto::PartitionProgress& progress : job.manifest.progress()) {
     if (!progress.has_append()) continue;
     const int64_t id = MakePartitionId(progress.table_index(), progress.partition_index());

@@ -298,7 +298,7 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
             job.record.job_id(), [&](std::string_view payload) { append_row(payload, ""); });
       }
       table_indexes.erase("");
-      const ReconciliationLog log(store, job.record.job_id(), table_index);
+      const ReconciliationLog log(store, job.record, table_index);
       const Sink& connector = *plan.connectors.sinks.at(table_index);
       const AttributedRowConsumer consume = OmitReconciledRows(
           log, connector, CreateSpoolWriter(sink.committed_rows, scope), CreateSpoolWriter(sink.committed_rows, {}));
@@ -716,7 +716,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   }
 
   Verification verification{.checkpoint_id = job.manifest.checkpoint_id(),
-                            .override_count = ReadOverrides(store, job.record.job_id(), job.manifest).size()};
+                            .override_count = ReadOverrides(store, job.record, job.manifest).size()};
   for (auto& [table_index, sink] : sinks) {
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
     if (sink.result.IsCompared()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -9,6 +10,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
 #include "checkpoint/scope_history.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
@@ -18,11 +20,11 @@ namespace {
 
 class TrailPublisher final : public SinkPublisher {
  public:
-  TrailPublisher(std::shared_ptr<ObjectStore> store, Environment& environment, std::string job_id, int destination,
+  TrailPublisher(std::shared_ptr<ObjectStore> store, Environment& environment, std::string storage_id, int destination,
                  int shard_index)
       : store_(std::move(store)),
         environment_(environment),
-        job_id_(std::move(job_id)),
+        storage_id_(std::move(storage_id)),
         destination_(destination),
         shard_index_(shard_index) {}
 
@@ -31,20 +33,21 @@ class TrailPublisher final : public SinkPublisher {
       proto::TrailSegment segment;
       segment.set_wall_time_ms(environment_.GetWallTimeMs());
       segment.set_content(unit.segment_loaders[index]());
-      WriteStoredMessage(*store_, GetTrailKey(job_id_, destination_, shard_index_, unit.checkpoint_id, index), segment);
+      WriteStoredMessage(*store_, GetTrailKey(storage_id_, destination_, shard_index_, unit.checkpoint_id, index),
+                         segment);
     }
   }
 
  private:
   std::shared_ptr<ObjectStore> store_;
   Environment& environment_;
-  std::string job_id_;
+  std::string storage_id_;
   int destination_;
   int shard_index_;
 };
 
 // Returns the staged segments that `manifest` still lists, by the key that they get when they are published.
-std::map<std::string, proto::Extent> FindStagedSegments(ObjectStore& store, const std::string& job_id,
+std::map<std::string, proto::Extent> FindStagedSegments(ObjectStore& store, const std::string& storage_id,
                                                         const proto::Manifest& manifest, int destination) {
   std::map<std::string, proto::Extent> segments;
   for (const proto::PendingCheckpoint& pending : manifest.pending()) {
@@ -60,7 +63,7 @@ std::map<std::string, proto::Extent> FindStagedSegments(ObjectStore& store, cons
         if (output.destination() != destination) continue;
         for (int segment = 0; segment < output.segments_size(); ++segment) {
           const auto shard_index = static_cast<int>(part.shard_index());
-          segments[GetTrailKey(job_id, destination, shard_index, pending.checkpoint_id(), segment)] =
+          segments[GetTrailKey(storage_id, destination, shard_index, pending.checkpoint_id(), segment)] =
               output.segments(segment);
         }
       }
@@ -84,17 +87,31 @@ uint64_t ParseCheckpointId(const std::string& trail_key) {
   return std::stoull(trail_key.substr(trail_key.rfind('/') + 1));
 }
 
-void ReadTrail(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest, int destination,
-               const std::function<void(std::string_view content)>& consume) {
-  std::map<std::string, proto::Extent> staged = FindStagedSegments(store, job_id, manifest, destination);
-  for (const ObjectInfo& object : store.List(GetTrailPrefix(job_id, destination), "")) {
-    const uint64_t checkpoint_id = ParseCheckpointId(object.key);
-    proto::TrailSegment segment;
-    if (checkpoint_id > manifest.checkpoint_id() || !ReadStoredMessage(store, object.key, segment)) continue;
-    staged.erase(object.key);
-    consume(segment.content());
+// `ranges` end with that of the job of `manifest`.
+void ScanSegments(
+    ObjectStore& store, const std::vector<proto::TrailRange>& ranges, const proto::Manifest& manifest, int destination,
+    const std::function<void(const std::string& key_suffix, const proto::TrailSegment& segment)>& consume) {
+  const std::string& storage_id = ranges.back().storage_id();
+  const std::map<std::string, proto::Extent> staged = FindStagedSegments(store, storage_id, manifest, destination);
+  // A segment that was staged in a savepoint may be published by both the original job and the restored one.
+  std::set<std::string> consumed_suffixes;
+  for (const proto::TrailRange& range : ranges) {
+    const std::string prefix = GetTrailPrefix(range.storage_id(), destination);
+    for (const ObjectInfo& object : store.List(prefix, "")) {
+      proto::TrailSegment segment;
+      if (ParseCheckpointId(object.key) > range.last_checkpoint_id() || !ReadStoredMessage(store, object.key, segment))
+        continue;
+      const auto [suffix, is_new] = consumed_suffixes.insert(object.key.substr(prefix.size()));
+      if (is_new) consume(*suffix, segment);
+    }
   }
-  for (const auto& [key, extent] : staged) consume(ReadStagedSegment(store, key, extent));
+  for (const auto& [key, extent] : staged) {
+    const std::string suffix = key.substr(GetTrailPrefix(storage_id, destination).size());
+    if (consumed_suffixes.contains(suffix)) continue;
+    proto::TrailSegment segment;
+    segment.set_content(ReadStagedSegment(store, key, extent));
+    consume(suffix, segment);
+  }
 }
 
 // These overrides are in the manifest instead of the trail, so that a store which no newer release has written has
@@ -136,56 +153,68 @@ std::string EncodeOverrides(const std::vector<WatermarkOverride>& overrides, uin
 }
 
 std::unique_ptr<SinkPublisher> CreateTrailPublisher(std::shared_ptr<ObjectStore> store, Environment& environment,
-                                                    std::string job_id, int destination, int shard_index) {
-  return std::make_unique<TrailPublisher>(std::move(store), environment, std::move(job_id), destination, shard_index);
+                                                    std::string storage_id, int destination, int shard_index) {
+  return std::make_unique<TrailPublisher>(std::move(store), environment, std::move(storage_id), destination,
+                                          shard_index);
 }
 
-std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::string& job_id,
+void ScanOverrideSegments(
+    ObjectStore& store, const proto::JobRecord& job, const proto::Manifest& manifest,
+    const std::function<void(const std::string& key_suffix, const proto::TrailSegment& segment)>& consume) {
+  // An import copies the overrides, so none is inherited.
+  ScanSegments(store, {ListTrailRanges(job, manifest.checkpoint_id()).back()}, manifest, kOverrideDestination, consume);
+}
+
+std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const proto::JobRecord& job,
                                              const proto::Manifest& manifest) {
   using Kind = WatermarkOverride::Kind;
   const ScopeHistory history(manifest);
   std::vector<WatermarkOverride> overrides = history.ListScopeMarkers();
   AddLegacyClockEnds(manifest, overrides);
-  ReadTrail(store, job_id, manifest, kOverrideDestination, [&](std::string_view content) {
-    proto::OverrideList list;
-    if (!list.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
-      throw JobError("the overrides of job {} are corrupt", job_id);
-    }
-    for (const proto::Override& entry : list.overrides()) {
-      if (entry.kind() > static_cast<uint32_t>(Kind::kResetPasses)) {
-        throw JobError("job {} has an override of the unknown kind {}", job_id, entry.kind());
-      }
-      for (const uint32_t scope : history.FindCurrentScopes(entry)) {
-        overrides.push_back({static_cast<Kind>(entry.kind()), entry.partition_id(), entry.position(), entry.watermark(),
-                             entry.step(), entry.delayed_step(), entry.offset_count(), entry.shift_ms(), scope});
-      }
-    }
-  });
+  ScanOverrideSegments(
+      store, job, manifest, [&](const std::string& /*key_suffix*/, const proto::TrailSegment& segment) {
+        proto::OverrideList list;
+        if (!list.ParseFromString(segment.content())) {
+          throw JobError("the overrides of job {} are corrupt", job.job_id());
+        }
+        for (const proto::Override& entry : list.overrides()) {
+          if (entry.kind() > static_cast<uint32_t>(Kind::kResetPasses)) {
+            throw JobError("job {} has an override of the unknown kind {}", job.job_id(), entry.kind());
+          }
+          for (const uint32_t scope : history.FindCurrentScopes(entry)) {
+            overrides.push_back({static_cast<Kind>(entry.kind()), entry.partition_id(), entry.position(),
+                                 entry.watermark(), entry.step(), entry.delayed_step(), entry.offset_count(),
+                                 entry.shift_ms(), scope});
+          }
+        }
+      });
   std::ranges::sort(overrides, {}, [](const WatermarkOverride& decision) {
     return std::tuple(decision.partition_id, decision.position, decision.kind, decision.watermark);
   });
   return overrides;
 }
 
-void ReadAuditTrail(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+void ReadAuditTrail(ObjectStore& store, const proto::JobRecord& job, const proto::Manifest& manifest,
                     const std::function<void(std::string_view lines)>& consume) {
-  ReadTrail(store, job_id, manifest, kAuditDestination, consume);
+  ScanSegments(
+      store, ListTrailRanges(job, manifest.checkpoint_id()), manifest, kAuditDestination,
+      [&](const std::string& /*key_suffix*/, const proto::TrailSegment& segment) { consume(segment.content()); });
 }
 
-void DeleteExpiredAudit(ObjectStore& store, const std::string& job_id, int shard_index, int64_t wall_time_ms) {
+void DeleteExpiredAudit(ObjectStore& store, const std::string& storage_id, int shard_index, int64_t wall_time_ms) {
   const int64_t expiry_time_ms = wall_time_ms - std::chrono::milliseconds(kAuditRetention).count();
   std::optional<uint64_t> expired_checkpoint_id;  // Finding it takes a long listing.
   constexpr size_t kMaxBatchSize = 4 << 20;
   std::vector<std::string> keys;
   std::string lines;
   const auto delete_batch = [&] {
-    WriteExpiredPositions(store, job_id, shard_index, std::exchange(lines, {}));
+    WriteExpiredPositions(store, storage_id, shard_index, std::exchange(lines, {}));
     for (const std::string& key : std::exchange(keys, {})) store.Delete(key);
   };
-  for (const ObjectInfo& object : store.List(GetTrailPrefix(job_id, kAuditDestination, shard_index), "")) {
+  for (const ObjectInfo& object : store.List(GetTrailPrefix(storage_id, kAuditDestination, shard_index), "")) {
     proto::TrailSegment segment;
     if (ReadStoredMessage(store, object.key, segment) && segment.wall_time_ms() > expiry_time_ms) break;
-    if (!expired_checkpoint_id) expired_checkpoint_id = FindExpiredCheckpointId(store, job_id);
+    if (!expired_checkpoint_id) expired_checkpoint_id = FindExpiredCheckpointId(store, storage_id);
     if (ParseCheckpointId(object.key) > *expired_checkpoint_id) break;
     keys.push_back(object.key);
     lines += segment.content();

@@ -16,7 +16,7 @@
 
 namespace lockstep {
 
-void WriteExpiredPositions(ObjectStore& store, const std::string& job_id, int shard_index, std::string_view lines) {
+void WriteExpiredPositions(ObjectStore& store, const std::string& storage_id, int shard_index, std::string_view lines) {
   std::map<std::tuple<std::string, std::string, int>, std::set<int64_t>> positions;
   ForEachStagedLine(lines, [&](std::string_view line) {
     if (!line.starts_with(R"({"kind":"late")") && !line.starts_with(R"({"kind":"outlier")")) return;
@@ -38,12 +38,12 @@ void WriteExpiredPositions(ObjectStore& store, const std::string& job_id, int sh
     }
   }
   const uint64_t hash = ComputeChecksum(expired.SerializeAsString());
-  WriteStoredMessage(store, fmt::format("{}{}/{:016x}", GetExpiredAuditPrefix(job_id), shard_index, hash), expired);
+  WriteStoredMessage(store, fmt::format("{}{}/{:016x}", GetExpiredAuditPrefix(storage_id), shard_index, hash), expired);
 }
 
-void ReadExpiredPositions(ObjectStore& store, const std::string& job_id,
+void ReadExpiredPositions(ObjectStore& store, const std::string& storage_id,
                           const std::function<void(const ExpiredRecord&)>& consume) {
-  for (const ObjectInfo& object : store.List(GetExpiredAuditPrefix(job_id), "")) {
+  for (const ObjectInfo& object : store.List(GetExpiredAuditPrefix(storage_id), "")) {
     proto::ExpiredAudit expired;
     if (!ReadStoredMessage(store, object.key, expired)) throw JobError("the object {} has disappeared", object.key);
     for (const proto::ExpiredAudit::Records& records : expired.records()) {

@@ -11,7 +11,7 @@
 namespace lockstep {
 
 // Stores the positions of the late and outlier records in the JSON `lines`. It may be repeated with overlapping lines.
-void WriteExpiredPositions(ObjectStore& store, const std::string& job_id, int shard_index, std::string_view lines);
+void WriteExpiredPositions(ObjectStore& store, const std::string& storage_id, int shard_index, std::string_view lines);
 
 struct ExpiredRecord {
   std::string_view kind;
@@ -21,7 +21,7 @@ struct ExpiredRecord {
 };
 
 // May repeat records. It includes those that an earlier ReadAuditTrail has missed because they expired.
-void ReadExpiredPositions(ObjectStore& store, const std::string& job_id,
+void ReadExpiredPositions(ObjectStore& store, const std::string& storage_id,
                           const std::function<void(const ExpiredRecord&)>& consume);
 
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "checkpoint/table_snapshots.h"
@@ -17,20 +18,20 @@ std::vector<ObjectInfo> ListNewestFirst(ObjectStore& store, const std::string& p
   return objects;
 }
 
-void DeleteEarlierDefinitions(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest) {
-  for (const ObjectInfo& object : ListNewestFirst(store, GetDefinitionKey(GetManifestPrefix(job_id)))) {
+void DeleteEarlierDefinitions(ObjectStore& store, const std::string& storage_id, const proto::Manifest& manifest) {
+  for (const ObjectInfo& object : ListNewestFirst(store, GetDefinitionKey(GetManifestPrefix(storage_id)))) {
     if (object.key < manifest.definition().key()) store.Delete(object.key);
   }
 }
 
 }  // namespace
 
-size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
+size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& storage_id, int shard_index, uint64_t attempt_id,
                                uint64_t checkpoint_id,
                                const std::function<bool(const std::string& key)>& is_referenced) {
-  const std::string first_later_key = GetPartKey(job_id, shard_index, attempt_id, checkpoint_id + 1, 0);
+  const std::string first_later_key = GetPartKey(storage_id, shard_index, attempt_id, checkpoint_id + 1, 0);
   size_t remaining_count = 0;
-  for (const ObjectInfo& object : ListNewestFirst(store, GetPartPrefix(job_id, shard_index))) {
+  for (const ObjectInfo& object : ListNewestFirst(store, GetPartPrefix(storage_id, shard_index))) {
     if (object.key < first_later_key && !is_referenced(object.key)) {
       store.Delete(object.key);
     } else {
@@ -40,14 +41,14 @@ size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, in
   return remaining_count;
 }
 
-void DeleteAbandonedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
+void DeleteAbandonedParts(ObjectStore& store, const std::string& storage_id, int shard_index, uint64_t attempt_id,
                           uint64_t checkpoint_id) {
-  const std::string prefix = GetPartPrefix(job_id, shard_index);
+  const std::string prefix = GetPartPrefix(storage_id, shard_index);
   for (const ObjectInfo& object : store.List(prefix, "")) {
     const uint64_t writer_attempt_id = std::stoull(object.key.substr(prefix.size()));
     // Attempt 0 stands for an imported savepoint, whose keys have no checkpoint id.
     if (writer_attempt_id == 0 || writer_attempt_id >= attempt_id) continue;
-    if (object.key >= GetPartKey(job_id, shard_index, writer_attempt_id, checkpoint_id + 1, 0))
+    if (object.key >= GetPartKey(storage_id, shard_index, writer_attempt_id, checkpoint_id + 1, 0))
       store.Delete(object.key);
   }
 }
@@ -55,63 +56,50 @@ void DeleteAbandonedParts(ObjectStore& store, const std::string& job_id, int sha
 void DeleteAbandonedParts(ObjectStore& store, const proto::JobRecord& job, uint64_t attempt_id) {
   const uint64_t checkpoint_id = ReadCheckpointRecord(store, job.manifest_key()).checkpoint_id();
   for (uint32_t shard_index = 0; shard_index < job.shard_count(); ++shard_index) {
-    DeleteAbandonedParts(store, job.job_id(), static_cast<int>(shard_index), attempt_id, checkpoint_id);
+    DeleteAbandonedParts(store, GetStorageId(job), static_cast<int>(shard_index), attempt_id, checkpoint_id);
   }
 }
 
-void DeleteAllParts(ObjectStore& store, const std::string& job_id) {
-  for (const ObjectInfo& object : store.List(GetPartPrefix(job_id), "")) store.Delete(object.key);
+void DeleteAllParts(ObjectStore& store, const std::string& storage_id) {
+  for (const ObjectInfo& object : store.List(GetPartPrefix(storage_id), "")) store.Delete(object.key);
 }
 
-void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key,
+void DeleteManifestsBefore(ObjectStore& store, const std::string& storage_id, const std::string& manifest_key,
                            const proto::Manifest& manifest) {
-  for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job_id))) {
+  for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(storage_id))) {
     if (object.key >= manifest_key) continue;
     // So only the first checkpoint of a definition lists the others.
-    if (GetDefinitionKey(object.key) == manifest.definition().key()) DeleteEarlierDefinitions(store, job_id, manifest);
+    if (GetDefinitionKey(object.key) == manifest.definition().key())
+      DeleteEarlierDefinitions(store, storage_id, manifest);
     store.Delete(object.key);
   }
 }
 
 void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id) {
-  const std::string first_later_key = GetManifestKey(job.job_id(), next_id, /*nonce=*/0);
-  for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job.job_id()))) {
+  const std::string first_later_key = GetManifestKey(GetStorageId(job), next_id, /*nonce=*/0);
+  for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(GetStorageId(job)))) {
     // The key of an interrupted restore's marker extends that of the manifest.
     if (object.key < first_later_key && !object.key.starts_with(job.manifest_key())) store.Delete(object.key);
   }
   proto::Manifest record;
   if (!ReadStoredMessage(store, job.manifest_key(), record)) return;
-  DeleteEarlierDefinitions(store, job.job_id(), record);
-  // A job without a checkpoint of its own may import the snapshots of another savepoint.
-  if (record.checkpoint_id() != job.restored_checkpoint_id()) DeleteUnreferencedSnapshots(store, job.job_id(), record);
+  DeleteEarlierDefinitions(store, GetStorageId(job), record);
+  DeleteUnreferencedSnapshots(store, GetStorageId(job), record);
 }
 
-void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted) {
+void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id) {
   DeleteUnreferencedManifests(store, job, next_id);
-  // A job without a checkpoint of its own may import the parts of another savepoint.
-  const auto may_import_parts = [&] {
-    return may_be_resubmitted &&
-           ReadCheckpointRecord(store, job.manifest_key()).checkpoint_id() == job.restored_checkpoint_id();
-  };
-  if (job.state() == proto::JobRecord::FINISHED && !may_import_parts()) return DeleteAllParts(store, job.job_id());
+  if (job.state() == proto::JobRecord::FINISHED) return DeleteAllParts(store, GetStorageId(job));
   DeleteAbandonedParts(store, job, next_id);
 }
 
-void DeleteCheckpoints(ObjectStore& store, const std::string& job_id, uint64_t next_id) {
-  for (const ObjectInfo& object : store.List(GetPartPrefix(job_id), "")) {
-    const int shard_index = ParseShardIndex(job_id, object.key);
-    if (object.key >= GetPartKey(job_id, shard_index, 1, 0, 0) &&
-        object.key < GetPartKey(job_id, shard_index, next_id, 0, 0))
-      store.Delete(object.key);
+void DeleteCheckpoints(ObjectStore& store, const std::string& storage_id) {
+  for (const std::string& prefix :
+       {GetManifestPrefix(storage_id), GetDefinitionKey(GetManifestPrefix(storage_id)), GetPartPrefix(storage_id),
+        GetSnapshotDirectory(storage_id), GetTrailPrefix(storage_id, kOverrideDestination),
+        GetReconciliationPrefix(storage_id)}) {
+    for (const ObjectInfo& object : store.List(prefix, "")) store.Delete(object.key);
   }
-  const auto delete_range = [&](const std::string& prefix, const std::string& end_key) {
-    for (const ObjectInfo& object : store.List(prefix, "")) {
-      if (object.key < end_key) store.Delete(object.key);
-    }
-  };
-  const std::string first_later_key = GetManifestKey(job_id, next_id, /*nonce=*/0);
-  delete_range(GetManifestPrefix(job_id), first_later_key);
-  delete_range(GetDefinitionKey(GetManifestPrefix(job_id)), GetDefinitionKey(first_later_key));
 }
 
 }  // namespace lockstep

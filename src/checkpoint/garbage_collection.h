@@ -13,24 +13,24 @@ namespace lockstep {
 
 // Deletes the shard's parts up to `checkpoint_id` of `attempt_id`, and of earlier attempts, unless `is_referenced`.
 // Returns the number of objects that remain.
-size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
+size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& storage_id, int shard_index, uint64_t attempt_id,
                                uint64_t checkpoint_id,
                                const std::function<bool(const std::string& key)>& is_referenced);
 
 // Deletes what attempts before `attempt_id` wrote to the shard for checkpoints that were never saved. The log must say
 // that `attempt_id` resumes from `checkpoint_id`.
-void DeleteAbandonedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
+void DeleteAbandonedParts(ObjectStore& store, const std::string& storage_id, int shard_index, uint64_t attempt_id,
                           uint64_t checkpoint_id);
 
 // The same for all shards of a job whose log entry says that it has ended. Later attempts have at least `attempt_id`.
 void DeleteAbandonedParts(ObjectStore& store, const proto::JobRecord& job, uint64_t attempt_id);
 
 // For a job whose log entry says that it has finished.
-void DeleteAllParts(ObjectStore& store, const std::string& job_id);
+void DeleteAllParts(ObjectStore& store, const std::string& storage_id);
 
 // `manifest_key` must be that of a checkpoint which the log refers to, or has referred to. Also deletes the
 // definitions before that of `manifest`: later manifests have the same or a greater key.
-void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key,
+void DeleteManifestsBefore(ObjectStore& store, const std::string& storage_id, const std::string& manifest_key,
                            const proto::Manifest& manifest);
 
 // Also deletes the manifests that were written after the job's own, but never recorded. `job` must be from a log entry
@@ -38,11 +38,11 @@ void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const 
 void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id);
 
 // Deletes the parts and manifests that an ended job does not need. Its later attempts and manifests have at least
-// `next_id`. `may_be_resubmitted` says that the job may be admitted again during the call.
-void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted);
+// `next_id`.
+void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id);
 
-// For a job that the log no longer has. A restore may import its savepoint again, with keys from `next_id` on, so the
-// objects whose keys an import would repeat stay: imported parts and the trails.
-void DeleteCheckpoints(ObjectStore& store, const std::string& job_id, uint64_t next_id);
+// For a storage id that the log does not have, and cannot gain. The audit trail and the position history stay, since a
+// restored job may inherit them.
+void DeleteCheckpoints(ObjectStore& store, const std::string& storage_id);
 
 }  // namespace lockstep

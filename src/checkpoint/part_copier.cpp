@@ -101,7 +101,8 @@ void PartCopier::WriteBufferedContents() {
            bytes.size() + end->first.size <= kMaxPackedBytes;
          ++end)
       bytes += std::exchange(end->second, {});
-    const std::string key = GetPartKey(job_id_, static_cast<int>(shard_index), 0, bytes.size(), ComputeChecksum(bytes));
+    const std::string key =
+        GetPartKey(storage_id_, static_cast<int>(shard_index), 0, bytes.size(), ComputeChecksum(bytes));
     uint64_t offset = 0;
     for (auto content = begin; content != end; ++content)
       new_locations[content->first] = {key, std::exchange(offset, offset + content->first.size)};

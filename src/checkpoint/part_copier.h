@@ -17,8 +17,8 @@ class PartCopier {
  public:
   // A running job soon deletes most of its newest objects. So these are read first, and up to `buffer_bytes` of them
   // before the first write.
-  PartCopier(ObjectStore& source, ObjectStore& destination, std::string job_id, size_t buffer_bytes)
-      : source_(source), destination_(destination), job_id_(std::move(job_id)), buffer_bytes_(buffer_bytes) {}
+  PartCopier(ObjectStore& source, ObjectStore& destination, std::string storage_id, size_t buffer_bytes)
+      : source_(source), destination_(destination), storage_id_(std::move(storage_id)), buffer_bytes_(buffer_bytes) {}
 
   // Makes `manifest` refer to the copies. If an object is missing, it copies the others and then throws JobError.
   void CopyParts(proto::Manifest& manifest);
@@ -51,7 +51,7 @@ class PartCopier {
 
   ObjectStore& source_;
   ObjectStore& destination_;
-  const std::string job_id_;
+  const std::string storage_id_;
   const size_t buffer_bytes_;
   std::vector<Content> buffered_contents_;
   size_t buffered_byte_count_ = 0;

@@ -32,11 +32,11 @@ std::map<int, std::vector<std::string>> ExtractSmallSinkOutputs(std::map<int, st
 
 }  // namespace
 
-PartWriter::PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
+PartWriter::PartWriter(std::shared_ptr<ObjectStore> store, std::string storage_id, int shard_index, uint64_t attempt_id,
                        size_t max_object_bytes, std::shared_ptr<StateCache> cache, StoredState restored,
                        std::unique_ptr<UploadQueue> uploads)
     : store_(std::move(store)),
-      job_id_(std::move(job_id)),
+      storage_id_(std::move(storage_id)),
       shard_index_(shard_index),
       attempt_id_(attempt_id),
       max_object_bytes_(max_object_bytes),
@@ -121,7 +121,7 @@ void PartWriter::AppendPieces(uint64_t checkpoint_id, std::map<int, std::vector<
 proto::Extent PartWriter::AppendExtent(uint64_t checkpoint_id, std::span<std::string> pieces) {
   if (open_size_ >= max_object_bytes_) FlushObject();
   if (open_key_.empty()) {
-    open_key_ = GetPartKey(job_id_, shard_index_, attempt_id_, checkpoint_id, object_count_++);
+    open_key_ = GetPartKey(storage_id_, shard_index_, attempt_id_, checkpoint_id, object_count_++);
   }
   proto::Extent extent;
   extent.set_key(open_key_);

@@ -37,7 +37,7 @@ struct SavedPart {
 class PartWriter {
  public:
   // Without `uploads`, it writes one object at a time.
-  PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
+  PartWriter(std::shared_ptr<ObjectStore> store, std::string storage_id, int shard_index, uint64_t attempt_id,
              size_t max_object_bytes, std::shared_ptr<StateCache> cache, StoredState restored = {},
              std::unique_ptr<UploadQueue> uploads = nullptr);
 
@@ -54,7 +54,7 @@ class PartWriter {
   void FlushObject(bool is_last_of_part = false);
 
   std::shared_ptr<ObjectStore> store_;
-  std::string job_id_;
+  std::string storage_id_;
   int shard_index_;
   uint64_t attempt_id_;
   size_t max_object_bytes_;

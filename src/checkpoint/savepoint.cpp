@@ -2,10 +2,12 @@
 
 #include <set>
 
+#include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/part_copier.h"
 #include "checkpoint/query_records.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "checkpoint/table_snapshots.h"
@@ -20,27 +22,38 @@ constexpr const char* kReplacedSuffix = "-replaced";  // Of an empty object that
 constexpr int kMaxCopyAttemptCount = 8;
 constexpr size_t kCopyBufferBytes = size_t{512} << 20;
 
-void CopySnapshotObjects(ObjectStore& source, ObjectStore& destination, const proto::Manifest& manifest) {
-  for (const std::string& key : ListSnapshotObjects(manifest))
-    CreateObject(destination, key, ReadSnapshotObject(source, key));
-}
-
-void CopyOverrides(ObjectStore& source, ObjectStore& destination, proto::Savepoint& savepoint) {
-  const std::string& job_id = savepoint.record().job_id();
-  savepoint.clear_overrides();
-  std::vector<ObjectInfo> objects = source.List(GetReconciliationPrefix(job_id), "");
-  for (const ObjectInfo& object : source.List(GetTrailPrefix(job_id, kOverrideDestination), "")) {
-    const uint64_t checkpoint_id = std::stoull(object.key.substr(object.key.rfind('/') + 1));
-    if (checkpoint_id <= savepoint.manifest().checkpoint_id()) objects.push_back(object);
-  }
-  for (const ObjectInfo& object : objects) {
-    const std::string bytes = source.Read(object.key).value();
-    CreateObject(destination, object.key, bytes);
-    proto::Extent& extent = *savepoint.add_overrides();
-    extent.set_key(object.key);
+// Copies the overrides and reconciliations of `checkpoint` to keys under `storage_id`, and returns the copies.
+std::vector<proto::Extent> CopyOverrides(ObjectStore& source, const proto::Savepoint& checkpoint,
+                                         ObjectStore& destination, const std::string& storage_id) {
+  std::vector<proto::Extent> copies;
+  const auto write_copy = [&](const std::string& key, const std::string& bytes) {
+    CreateObject(destination, key, bytes);
+    proto::Extent& extent = copies.emplace_back();
+    extent.set_key(key);
     extent.set_size(bytes.size());
     extent.set_checksum(ComputeChecksum(bytes));
+  };
+  const std::string source_prefix = GetReconciliationPrefix(GetStorageId(checkpoint.record()));
+  for (const ObjectInfo& object : source.List(source_prefix, "")) {
+    const std::optional<std::string> bytes = source.Read(object.key);
+    if (!bytes) ThrowMissingObject(object.key);
+    write_copy(GetReconciliationPrefix(storage_id) + object.key.substr(source_prefix.size()), *bytes);
   }
+  ScanOverrideSegments(
+      source, checkpoint.record(), checkpoint.manifest(),
+      [&](const std::string& key_suffix, proto::TrailSegment segment) {
+        segment.clear_wall_time_ms();  // So the copy of a staged segment equals that of the published one.
+        write_copy(GetTrailPrefix(storage_id, kOverrideDestination) + key_suffix, EncodeStoredMessage(segment));
+      });
+  return copies;
+}
+
+// A listing of a job's overrides is complete only if the job is still in the log afterwards.
+void CheckJobIsRecorded(ObjectStore& store, const proto::JobRecord& job) {
+  const proto::LogEntry entry = ReadLatestEntry(store);
+  const proto::JobRecord* record = FindJob(entry, job.name());
+  if (record != nullptr && GetStorageId(*record) == GetStorageId(job)) return;
+  throw PlanError("job '{}' was deleted or replaced while its checkpoint was copied", job.name());
 }
 
 proto::JobRecord ReadJobRecord(ObjectStore& store, const std::string& job_name) {
@@ -65,7 +78,8 @@ proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name
   proto::Savepoint savepoint;
   proto::JobRecord& record = *savepoint.mutable_record();
   record = ReadJobRecord(store, job_name);
-  PartCopier copier(store, destination, record.job_id(), IsJobActive(record) ? kCopyBufferBytes : 0);
+  const std::string storage_id = GetStorageId(record);
+  PartCopier copier(store, destination, storage_id, IsJobActive(record) ? kCopyBufferBytes : 0);
   for (int attempt_count = 1;; ++attempt_count) {
     try {
       proto::Manifest& manifest = *savepoint.mutable_manifest();
@@ -75,13 +89,16 @@ proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name
       if (record.is_drained()) {
         for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) pending.clear_parts();
       }
+      const proto::Savepoint original = savepoint;
       copier.CopyParts(manifest);
-      CopySnapshotObjects(store, destination, manifest);
-      CopyOverrides(store, destination, savepoint);
+      CopySnapshots(store, storage_id, destination, storage_id, manifest);
+      const std::vector<proto::Extent> overrides = CopyOverrides(store, original, destination, storage_id);
+      savepoint.mutable_overrides()->Assign(overrides.begin(), overrides.end());
       break;
     } catch (const JobError&) {
       // A running job deletes a checkpoint's objects once it has a later one.
       const std::string manifest_key = record.manifest_key();
+      CheckJobIsRecorded(store, record);
       record = ReadJobRecord(store, job_name);
       if (record.manifest_key() == manifest_key) throw;
       if (attempt_count == kMaxCopyAttemptCount) {
@@ -89,6 +106,7 @@ proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name
       }
     }
   }
+  CheckJobIsRecorded(store, record);
   // Concurrent commands share the copies of equal blocks, so only the one whose savepoint stands may delete any.
   WriteStoredMessage(destination, kSavepointKey, savepoint);
   if (destination.Read(kSavepointKey) != EncodeStoredMessage(savepoint)) {
@@ -136,31 +154,15 @@ uint64_t VerifySavepoint(ObjectStore& savepoint_store, const proto::Savepoint& s
   return state_bytes;
 }
 
-void ImportSavepoint(ObjectStore& savepoint_store, ObjectStore& store, const std::string& replaced_manifest_key,
-                     proto::Savepoint& savepoint) {
-  VerifyOverrides(savepoint_store, savepoint);
-  const std::string& job_id = savepoint.record().job_id();
-  PartCopier(savepoint_store, store, job_id, /*buffer_bytes=*/0).CopyParts(*savepoint.mutable_manifest());
-  CopySnapshotObjects(savepoint_store, store, savepoint.manifest());
-  // The overrides of another savepoint of the job, whose restore has failed or is being replaced. The log is read
-  // after the listing, which therefore has none of a job that another process has restored meanwhile.
-  const std::vector<ObjectInfo> overrides = store.List(GetTrailPrefix(job_id, kOverrideDestination), "");
-  const proto::LogEntry entry = ReadLatestEntry(store);
-  for (const proto::JobRecord& record : entry.jobs()) {
-    if (record.job_id() == job_id && record.manifest_key() != replaced_manifest_key) {
-      throw JobError("another process has restored job '{}' meanwhile", record.name());
-    }
-  }
-  std::vector<std::string> foreign_keys;
-  for (const ObjectInfo& object : overrides) {
-    if (store.Read(object.key) != savepoint_store.Read(object.key)) foreign_keys.push_back(object.key);
-  }
-  const bool changes_overrides = !foreign_keys.empty() || std::ssize(overrides) != savepoint.overrides_size();
-  if (changes_overrides && replaced_manifest_key.starts_with(GetManifestPrefix(job_id))) {
-    CreateObject(store, replaced_manifest_key + kReplacedSuffix, "");
-  }
-  for (const std::string& key : foreign_keys) store.Delete(key);
-  CopyOverrides(savepoint_store, store, savepoint);
+void ImportSavepoint(ObjectStore& source, const proto::Savepoint& savepoint, ObjectStore& store,
+                     const std::string& storage_id, proto::Manifest& manifest) {
+  const std::string& source_storage_id = GetStorageId(savepoint.record());
+  LOCKSTEP_CHECK(storage_id != source_storage_id, "the import reuses the storage id {}", storage_id);
+  VerifyOverrides(source, savepoint);
+  PartCopier(source, store, storage_id, /*buffer_bytes=*/0).CopyParts(manifest);
+  CopySnapshots(source, source_storage_id, store, storage_id, manifest);
+  CopyOverrides(source, savepoint, store, storage_id);
+  if (!HasSavepoint(source)) CheckJobIsRecorded(source, savepoint.record());
 }
 
 bool HasReplacedOverrides(ObjectStore& store, const std::string& manifest_key) {

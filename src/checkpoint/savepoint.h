@@ -20,12 +20,13 @@ void RefuseSavepointAsStore(ObjectStore& store);
 // Reads every object that a restore would read, and returns the size of the state in bytes.
 uint64_t VerifySavepoint(ObjectStore& savepoint_store, const proto::Savepoint& savepoint);
 
-// Copies the savepoint's objects into a job's `store`, and gives its manifest the keys that they have there. Throws
-// JobError if the store's job of that id has another manifest than `replaced_manifest_key`.
-void ImportSavepoint(ObjectStore& savepoint_store, ObjectStore& store, const std::string& replaced_manifest_key,
-                     proto::Savepoint& savepoint);
+// Copies the objects of `savepoint` from `source`, which is a savepoint or the store of its job, into `store` under
+// the new `storage_id`. `manifest` is an edit of the savepoint's, and gets the keys of the copies.
+void ImportSavepoint(ObjectStore& source, const proto::Savepoint& savepoint, ObjectStore& store,
+                     const std::string& storage_id, proto::Manifest& manifest);
 
-// Whether ImportSavepoint has begun to replace the overrides of the manifest, from which no job may then resume.
+// Whether an interrupted restore by a release up to 0.4.0 has replaced overrides of the manifest, from which no job may
+// then resume.
 bool HasReplacedOverrides(ObjectStore& store, const std::string& manifest_key);
 
 }  // namespace lockstep

@@ -27,13 +27,13 @@ inline std::string GetUnjoinedNodeKey(uint64_t term, uint64_t node_id) {
   return fmt::format("{}{:020}-{:016x}", kUnjoinedNodePrefix, term, node_id);
 }
 
-inline std::string GetManifestPrefix(std::string_view job_id) {
-  return fmt::format("{}{}-", kManifestDirectory, job_id);
+inline std::string GetManifestPrefix(std::string_view storage_id) {
+  return fmt::format("{}{}-", kManifestDirectory, storage_id);
 }
 
 // `manifest_id` comes from the log's counter. The random `nonce` separates writers that took the same id.
-inline std::string GetManifestKey(std::string_view job_id, uint64_t manifest_id, uint64_t nonce) {
-  return fmt::format("{}{:020}-{:016x}", GetManifestPrefix(job_id), manifest_id, nonce);
+inline std::string GetManifestKey(std::string_view storage_id, uint64_t manifest_id, uint64_t nonce) {
+  return fmt::format("{}{:020}-{:016x}", GetManifestPrefix(storage_id), manifest_id, nonce);
 }
 
 // A definition is named after the first manifest that refers to it.
@@ -41,19 +41,22 @@ inline std::string GetDefinitionKey(std::string_view manifest_key) {
   return fmt::format("{}{}", kDefinitionDirectory, manifest_key.substr(kManifestDirectory.size()));
 }
 
-inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("{}{}-", kPartDirectory, job_id); }
-
-inline std::string GetPartPrefix(std::string_view job_id, int shard_index) {
-  return fmt::format("{}{}/", GetPartPrefix(job_id), shard_index);
+inline std::string GetPartPrefix(std::string_view storage_id) {
+  return fmt::format("{}{}-", kPartDirectory, storage_id);
 }
 
-inline int ParseShardIndex(std::string_view job_id, const std::string& part_key) {
-  return std::stoi(part_key.substr(GetPartPrefix(job_id).size()));
+inline std::string GetPartPrefix(std::string_view storage_id, int shard_index) {
+  return fmt::format("{}{}/", GetPartPrefix(storage_id), shard_index);
 }
 
-inline std::string GetPartKey(std::string_view job_id, int shard_index, uint64_t attempt_id, uint64_t checkpoint_id,
+inline int ParseShardIndex(std::string_view storage_id, const std::string& part_key) {
+  return std::stoi(part_key.substr(GetPartPrefix(storage_id).size()));
+}
+
+inline std::string GetPartKey(std::string_view storage_id, int shard_index, uint64_t attempt_id, uint64_t checkpoint_id,
                               uint64_t object_index) {
-  return fmt::format("{}{:012}-{:012}-{}", GetPartPrefix(job_id, shard_index), attempt_id, checkpoint_id, object_index);
+  return fmt::format("{}{:012}-{:012}-{}", GetPartPrefix(storage_id, shard_index), attempt_id, checkpoint_id,
+                     object_index);
 }
 
 inline uint64_t ParsePartCheckpointId(const std::string& part_key) {
@@ -61,33 +64,39 @@ inline uint64_t ParsePartCheckpointId(const std::string& part_key) {
 }
 
 // `destination` is kAuditDestination or kOverrideDestination.
-inline std::string GetTrailPrefix(std::string_view job_id, int destination) {
-  return fmt::format("{}/{}-", destination == kAuditDestination ? "audit" : "overrides", job_id);
+inline std::string GetTrailPrefix(std::string_view storage_id, int destination) {
+  return fmt::format("{}/{}-", destination == kAuditDestination ? "audit" : "overrides", storage_id);
 }
 
-inline std::string GetTrailPrefix(std::string_view job_id, int destination, int shard_index) {
-  return fmt::format("{}{}/", GetTrailPrefix(job_id, destination), shard_index);
+inline std::string GetTrailPrefix(std::string_view storage_id, int destination, int shard_index) {
+  return fmt::format("{}{}/", GetTrailPrefix(storage_id, destination), shard_index);
 }
 
-inline std::string GetTrailKey(std::string_view job_id, int destination, int shard_index, uint64_t checkpoint_id,
+inline std::string GetTrailKey(std::string_view storage_id, int destination, int shard_index, uint64_t checkpoint_id,
                                size_t segment_index) {
-  return fmt::format("{}{:012}-{:06}", GetTrailPrefix(job_id, destination, shard_index), checkpoint_id, segment_index);
+  return fmt::format("{}{:012}-{:06}", GetTrailPrefix(storage_id, destination, shard_index), checkpoint_id,
+                     segment_index);
 }
 
-inline std::string GetExpiredAuditPrefix(std::string_view job_id) { return fmt::format("expired/{}-", job_id); }
+inline std::string GetExpiredAuditPrefix(std::string_view storage_id) { return fmt::format("expired/{}-", storage_id); }
 
+// A restored job reads the progress of its ancestors, as it does in a sink. The rest of the key names the branch.
 inline std::string GetSinkProgressPrefix(std::string_view job_id, int shard_index, int table_index) {
   return fmt::format("printed/{}-{}/{}-", job_id, shard_index, table_index);
 }
 
-inline std::string GetReconciliationPrefix(std::string_view job_id) {
-  return fmt::format("reconciliations/{}/", job_id);
+inline std::string GetReconciliationPrefix(std::string_view storage_id) {
+  return fmt::format("reconciliations/{}/", storage_id);
 }
 
-inline std::string GetPositionPrefix(std::string_view job_id) { return fmt::format("positions/{}/", job_id); }
+inline std::string GetSnapshotDirectory(std::string_view storage_id) {
+  return fmt::format("snapshots/{}/", storage_id);
+}
 
-inline std::string GetPositionKey(std::string_view job_id, uint64_t checkpoint_id, int64_t wall_time_ms) {
-  return fmt::format("{}{:012}-{}", GetPositionPrefix(job_id), checkpoint_id, wall_time_ms);
+inline std::string GetPositionPrefix(std::string_view storage_id) { return fmt::format("positions/{}/", storage_id); }
+
+inline std::string GetPositionKey(std::string_view storage_id, uint64_t checkpoint_id, int64_t wall_time_ms) {
+  return fmt::format("{}{:012}-{}", GetPositionPrefix(storage_id), checkpoint_id, wall_time_ms);
 }
 
 }  // namespace lockstep

@@ -134,7 +134,7 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
   stored_job.manifest = InsertFormerVersions(std::move(stored_job.manifest));
   options.query_indexes = arguments.queries.SelectFrom(plan.logical_plan);
   stored_job = MigratePositions(plan, std::move(stored_job));
-  options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
+  options.overrides = ReadOverrides(*store, stored_job.record, stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
   job.connectors = plan.connectors;
   job.plan = plan.logical_plan;

@@ -95,7 +95,7 @@ void CollectFinishedJob(ObjectStore& store) {
   try {
     const proto::LogEntry entry = ReadLatestEntry(store);
     if (entry.jobs().empty() || entry.jobs(0).state() != proto::JobRecord::FINISHED) return;
-    CollectEndedJob(store, entry.jobs(0), entry.last_issued_id() + 1, /*may_be_resubmitted=*/true);
+    CollectEndedJob(store, entry.jobs(0), entry.last_issued_id() + 1);
   } catch (const std::runtime_error& error) {
     spdlog::warn("deleting the parts of the finished job: {}", error.what());
   }

@@ -6,6 +6,10 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/pending_imports.h"
+#include "checkpoint/repeated_field.h"
+#include "checkpoint/storage_id.h"
+#include "cluster/handover/handover.h"
 #include "cluster/handover/retirement.h"
 #include "cluster/transport/view_channel.h"
 
@@ -31,6 +35,10 @@ constexpr int kMaxLoadingJobCount = 4;  // Each holds a plan in memory.
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
 
+proto::Failure DescribeRefusedDeletion(const std::string& name, const std::string& obstacle) {
+  return DescribeFailure(std::make_exception_ptr(PlanError("job '{}' cannot be deleted: {}", name, obstacle)));
+}
+
 // Returns an empty string if nothing in the record forbids it.
 std::string FindDeletionObstacle(const proto::JobRecord& record, bool discards_output) {
   if (record.has_successor()) return "its record keeps it retired, and its successor reads its audit trail";
@@ -51,6 +59,7 @@ Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, st
       membership_(context.environment, std::move(members)),
       replacement_scope_(context.executor),
       scope_(context.executor) {
+  CollectImports([entry = log_.entry()](ObjectStore& store) { CollectEarlierImports(store, entry); });
   const uint64_t next_id = log_.entry().last_issued_id() + 1;
   for (const proto::JobRecord& record : log_.entry().jobs()) {
     if (IsJobActive(record)) {
@@ -61,6 +70,12 @@ Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, st
     }
   }
   if (membership_.members().size() > 1 || context.options.initial_node_count == 1) ChangeView(false);
+}
+
+void Leader::CollectImports(const std::function<void(ObjectStore& store)>& collect) {
+  scope_.RunBlocking(
+      [store = context_.store, collect] { collect(*store); }, [] {},
+      [](const proto::Failure& failure) { spdlog::warn("deleting unused imports: {}", failure.message()); });
 }
 
 void Leader::AddCoordinator(const std::string& name) {
@@ -368,17 +383,24 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_ac
 void Leader::RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on_accepted,
                           const FailureHandler& on_failure) {
   const proto::JobRecord record = FindOrCreateRecord(log_.entry(), spec.name(), context_.random);
-  const FailureHandler fail_admission = [this, name = spec.name(), on_failure](const proto::Failure& failure) {
+  const std::string key = log_.IssueManifestKey(GetStorageId(record));
+  // No other request changes the job's record while its name is in `admitting_names_`.
+  const Task collect_import = [this, key, may_import = MayImportCheckpoint(record, spec)] {
+    if (may_import)
+      CollectImports([entry = log_.entry(), key](ObjectStore& store) { CollectPendingImport(store, entry, key); });
+  };
+  const FailureHandler fail_admission = [this, name = spec.name(), on_failure,
+                                         collect_import](const proto::Failure& failure) {
+    collect_import();
     admitting_names_.erase(name);
     reservations_->ReleaseJobIds(name);
     on_failure(failure);
   };
   scope_.RunBlocking(
       [store = context_.store, plan_provider = context_.plan_provider, record, spec, reservations = reservations_,
-       key = log_.IssueManifestKey(record.job_id())] {
-        return AdmitJob(*store, record, spec, *plan_provider(spec), key, *reservations);
-      },
-      [this, on_accepted, fail_admission, was_retired = record.has_successor()](const Admission& admission) {
+       key] { return AdmitJob(*store, record, spec, *plan_provider(spec), key, *reservations); },
+      [this, on_accepted, fail_admission, collect_import,
+       was_retired = record.has_successor()](const Admission& admission) {
         const proto::JobRecord& admitted = admission.record;
         proto::JobRecord* current = FindJob(log_.entry(), admitted.name());
         if (current != nullptr && current->has_successor() && !was_retired) {
@@ -386,7 +408,8 @@ void Leader::RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on
         }
         *(current != nullptr ? current : log_.entry().add_jobs()) = admitted;
         // A sink is claimed under the job's id, so the id must be durable first.
-        log_.Persist(scope_.Guard([this, admission, on_accepted] {
+        log_.Persist(scope_.Guard([this, admission, on_accepted, collect_import] {
+          collect_import();
           StartSubmittedJob(admission.record);
           on_accepted(admission);
         }));
@@ -452,26 +475,45 @@ void Leader::StopJob(const std::string& name, Task on_durable) {
 
 void Leader::DeleteJob(const std::string& name, bool discards_output, const Task& on_deleted,
                        const FailureHandler& on_failure) {
-  auto& records = *log_.entry().mutable_jobs();
-  const auto record = std::find_if(records.begin(), records.end(), [&](const auto& job) { return job.name() == name; });
+  const proto::JobRecord* record = FindJob(log_.entry(), name);
   const bool is_running = admitting_names_.contains(name) || (jobs_.contains(name) && !jobs_.at(name)->has_ended());
-  const std::string obstacle = is_running                ? "it is running; stop it first"
-                               : record == records.end() ? "the cluster has no such job"
-                                                         : FindDeletionObstacle(*record, discards_output);
-  if (!obstacle.empty())
-    return on_failure(
-        DescribeFailure(std::make_exception_ptr(PlanError("job '{}' cannot be deleted: {}", name, obstacle))));
-  const auto delete_checkpoints = [store = context_.store, job_id = record->job_id(), next_id = log_.IssueId()] {
-    DeleteCheckpoints(*store, job_id, next_id);
-  };
-  const FailureHandler report_remains = [name, job_id = record->job_id(), on_failure](const proto::Failure& failure) {
-    on_failure(DescribeFailure(std::make_exception_ptr(JobError(
-        "job '{}' is deleted, but objects with its id {} remain in the store: {}", name, job_id, failure.message()))));
-  };
+  const std::string obstacle = is_running          ? "it is running; stop it first"
+                               : record == nullptr ? "the cluster has no such job"
+                                                   : FindDeletionObstacle(*record, discards_output);
+  if (!obstacle.empty()) return on_failure(DescribeRefusedDeletion(name, obstacle));
+  scope_.RunBlocking([store = context_.store, job = *record] { RecordDeletedSuccessor(*store, job); },
+                     [=, this, manifest_key = record->manifest_key()] {
+                       const proto::JobRecord* current = FindJob(log_.entry(), name);
+                       const bool is_unchanged = current != nullptr && current->manifest_key() == manifest_key &&
+                                                 !current->has_successor() && !admitting_names_.contains(name);
+                       is_unchanged ? RemoveJob(*current, on_deleted, on_failure)
+                                    : DeleteJob(name, discards_output, on_deleted, on_failure);
+                     },
+                     on_failure);
+}
+
+void Leader::RemoveJob(const proto::JobRecord& record, const Task& on_deleted, const FailureHandler& on_failure) {
+  const std::string name = record.name();
+  const std::string storage_id = GetStorageId(record);
+  // An edit refers to the coordinator and the record. Its tick refuses it, since the job has ended.
+  if (const auto edit = live_edits_.find(name); edit != live_edits_.end()) edit->second.HandleTick();
+  LOCKSTEP_CHECK(!live_edits_.contains(name), "the ended job '{}' is being edited", name);
+  next_version_removal_times_.erase(name);
   monitors_.erase(name);
   jobs_.erase(name);
-  records.erase(record);
-  log_.Persist(scope_.Guard([=, this] { scope_.RunBlocking(delete_checkpoints, on_deleted, report_remains); }));
+  EraseIf(*log_.entry().mutable_jobs(), [&](const proto::JobRecord& job) { return job.name() == name; });
+  const FailureHandler report_remains = [name, storage_id, on_failure](const proto::Failure& failure) {
+    on_failure(DescribeFailure(
+        std::make_exception_ptr(JobError("job '{}' is deleted, but objects with its id {} remain in the store: {}",
+                                         name, storage_id, failure.message()))));
+  };
+  log_.Persist(scope_.Guard([=, this] {
+    // The append has found a retirement that precedes it.
+    if (const proto::JobRecord* retired = FindJob(log_.entry(), name); retired != nullptr && retired->has_successor())
+      return on_failure(DescribeRefusedDeletion(name, FindDeletionObstacle(*retired, /*discards_output=*/true)));
+    scope_.RunBlocking([store = context_.store, storage_id] { DeleteCheckpoints(*store, storage_id); }, on_deleted,
+                       report_remains);
+  }));
 }
 
 JobStatus Leader::GetCoordinatorStatus(const proto::JobRecord& record) const {

@@ -26,8 +26,8 @@ uint64_t LogWriter::IssueId() {
   return entry_.last_issued_id();
 }
 
-std::string LogWriter::IssueManifestKey(const std::string& job_id) {
-  return GetManifestKey(job_id, IssueId(), context_.random());
+std::string LogWriter::IssueManifestKey(const std::string& storage_id) {
+  return GetManifestKey(storage_id, IssueId(), context_.random());
 }
 
 void LogWriter::Persist(Task on_durable) {

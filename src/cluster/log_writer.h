@@ -19,7 +19,7 @@ class LogWriter {
   const proto::LogEntry& entry() const { return entry_; }
 
   uint64_t IssueId();
-  std::string IssueManifestKey(const std::string& job_id);
+  std::string IssueManifestKey(const std::string& storage_id);
 
   // Callbacks run in the order of the calls.
   void Persist(Task on_durable);

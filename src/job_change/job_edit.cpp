@@ -37,9 +37,7 @@ void VerifyQueryIds(const JobEdit& edit) {
 // `spec` has the stored form of `plan`.
 JobEdit ApplyPlan(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest, proto::JobSpec spec,
                   PhysicalPlan plan, bool assumes_clean_stop) {
-  const AuditReader read_audit = [&](const auto& consume) {
-    ReadAuditTrail(store, record.job_id(), manifest, consume);
-  };
+  const AuditReader read_audit = [&](const auto& consume) { ReadAuditTrail(store, record, manifest, consume); };
   const bool has_failed = record.state() == proto::JobRecord::FAILED;
   const int64_t saved_boundary = GetWindowEndBounds(manifest.identity()).after;
   ChangeReport changes = ApplyJobToManifest(std::move(spec), plan, record.is_drained() || assumes_clean_stop,

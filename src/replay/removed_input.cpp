@@ -82,7 +82,7 @@ void AddRowCounts(const proto::Manifest& manifest, RowCountsByPartition& counts)
   }
 }
 
-RowCountsByPartition ReadRowCounts(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+RowCountsByPartition ReadRowCounts(ObjectStore& store, const proto::JobRecord& job, const proto::Manifest& manifest,
                                    const JobConnectors& connectors) {
   RowCountsByPartition counts;
   for (const auto& [table_index, source] : connectors.sources) {
@@ -93,7 +93,7 @@ RowCountsByPartition ReadRowCounts(ObjectStore& store, const std::string& job_id
   }
   if (counts.empty()) return counts;
   AddRowCounts(manifest, counts);
-  const std::vector<std::string> keys = ListPositionKeys(store, job_id, manifest.checkpoint_id());
+  const std::vector<std::string> keys = ListPositionKeys(store, job, manifest.checkpoint_id());
   for (size_t distance = 1; distance <= keys.size(); distance *= 2) {
     AddRowCounts(ReadManifest(store, keys[keys.size() - distance]), counts);
   }

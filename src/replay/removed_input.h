@@ -20,7 +20,7 @@ void AddRowCounts(const proto::Manifest& manifest, RowCountsByPartition& counts)
 
 // Returns the counts at the start of the job's Kafka partitions, at `manifest`, and at the entries of the position
 // history at doubling distances before it.
-RowCountsByPartition ReadRowCounts(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+RowCountsByPartition ReadRowCounts(ObjectStore& store, const proto::JobRecord& job, const proto::Manifest& manifest,
                                    const JobConnectors& connectors);
 
 // The positions of one partition that a replay reads, as far as they are between the partition's start and stop.

@@ -23,7 +23,7 @@ constexpr const char* kLostInputRemedy =
 // A partition that is idle at the checkpoint has no override yet that ends its idleness, so its later records would be
 // late. Holding the watermark from there on drops none that the job could have kept.
 std::vector<WatermarkOverride> ReadOverridesWithActivation(ObjectStore& store, const StoredJob& job) {
-  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
+  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record, job.manifest);
   std::map<int, int64_t> cut_steps;  // By table index.
   for (const proto::PartitionProgress& progress : job.manifest.progress()) {
     if (progress.append().has_table()) cut_steps[progress.table_index()] = progress.append().table().cut_step();

@@ -106,10 +106,12 @@ TEST_F(CheckpointStoreTest, OnlyUnsavedPartsOfEarlierAttemptsAreAbandoned) {
 }
 
 TEST_F(CheckpointStoreTest, AuditRecordsAreReadOnceUntilTheyExpire) {
+  proto::JobRecord job;
+  job.set_job_id(kJobId);
   proto::Manifest manifest;
   const auto read_audit = [&] {
     std::string text;
-    ReadAuditTrail(*store, kJobId, manifest, [&](std::string_view lines) { text += lines; });
+    ReadAuditTrail(*store, job, manifest, [&](std::string_view lines) { text += lines; });
     return text;
   };
   NodeSnapshot snapshot = MakeSnapshot(1, {});
@@ -136,11 +138,11 @@ TEST_F(CheckpointStoreTest, AuditRecordsAreReadOnceUntilTheyExpire) {
   DeleteExpiredPositions(*store, kJobId);
   DeleteExpiredAudit(*store, kJobId, 0, 12 * retention_ms);
   EXPECT_EQ(read_audit(), "late\n") << "with a clock that is a year ahead";
-  EXPECT_EQ(ListPositionKeys(*store, kJobId, 2).size(), 2);
+  EXPECT_EQ(ListPositionKeys(*store, job, 2).size(), 2);
 
   for (int index = 0; index <= 361; ++index) record_positions(3 + index, std::chrono::hours(2 * index));
   DeleteExpiredPositions(*store, kJobId);
-  EXPECT_EQ(ListPositionKeys(*store, kJobId, 3), std::vector{GetPositionKey(kJobId, 3, 0)});
+  EXPECT_EQ(ListPositionKeys(*store, job, 3), std::vector{GetPositionKey(kJobId, 3, 0)});
   DeleteExpiredAudit(*store, kJobId, 0, retention_ms - 1);
   EXPECT_EQ(read_audit(), "late\n");
   DeleteExpiredAudit(*store, kJobId, 0, retention_ms);

@@ -204,7 +204,7 @@ SimulatedJob::ReferenceInput SimulatedJob::GetReferenceInput() {
   if (!is_live_) return {workload_.connectors};
   ObjectStore& store = cluster_.observed_store();
   const proto::Manifest manifest = ReadManifest(store, record_.manifest_key());
-  ReferenceOptions options{.overrides = ReadOverrides(store, record_.job_id(), manifest)};
+  ReferenceOptions options{.overrides = ReadOverrides(store, record_, manifest)};
   for (const WatermarkOverride& decision : options.overrides) {
     spdlog::info("override {}", EncodeOverride(workload_.plan, decision).dump());
   }

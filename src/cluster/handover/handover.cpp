@@ -1,10 +1,12 @@
 #include "cluster/handover/handover.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/savepoint.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/handover/job_role.h"
 #include "cluster/handover/retirement.h"
@@ -14,6 +16,10 @@ namespace {
 
 // A random text. Unlike the store's location, it does not recur in a store that has been deleted and created again.
 constexpr const char* kHandoverSeedKey = "handover-seed";
+
+std::string GetDeletedSuccessorPrefix(const std::string& name) {
+  return fmt::format("deleted-successors/{:016x}-", ComputeChecksum(name));
+}
 
 std::string NormalizeLocation(std::string location, const std::filesystem::path& working_directory) {
   if (const std::optional<std::filesystem::path> directory = ParseDirectoryLocation(location)) {
@@ -58,6 +64,17 @@ proto::JobRecord FindPredecessor(const proto::LogEntry& entry, const proto::JobR
 }
 
 }  // namespace
+
+void RecordDeletedSuccessor(ObjectStore& store, const proto::JobRecord& job) {
+  if (!job.has_predecessor() || job.role() == proto::TRIAL) return;
+  // A job whose manifest is unreadable must be deletable too.
+  try {
+    if (ReadCheckpointRecord(store, job.manifest_key()).checkpoint_id() == job.restored_checkpoint_id()) return;
+  } catch (const JobError& error) {
+    spdlog::warn("assuming that job '{}' has saved a checkpoint: {}", job.name(), error.what());
+  }
+  CreateObject(store, GetDeletedSuccessorPrefix(job.name()) + GetStorageId(job), "");
+}
 
 Handover::Handover(const proto::JobRecord& record, uint64_t checkpoint_id, const proto::JobSpec& spec,
                    const PhysicalPlan& plan)
@@ -128,16 +145,19 @@ void Handover::ApplyToJob(const PhysicalPlan& job_plan, proto::JobRecord& record
   if (start_ == SuccessorStart::kInheritPositions) InheritPositions(predecessor_manifest_, job_plan, manifest);
 }
 
-// A job that returns to the store in which it was retired gets another id than it had there before.
-uint64_t Handover::ComputeHandoverId(const std::string& store_seed) const {
-  return ComputeChecksum(fmt::format("{}/{}/{}", store_seed, spec_.name(),
-                                     previous_record_.has_successor() ? previous_record_.manifest_key() : ""));
+// Only a repetition of an interrupted handover gets the same id. A job that returns to the store in which it was
+// retired gets another one, and so does a job that reuses the name of a deleted successor.
+uint64_t Handover::ComputeHandoverId(ObjectStore& store, const std::string& store_seed) const {
+  std::string text = fmt::format("{}/{}/{}", store_seed, spec_.name(),
+                                 previous_record_.has_successor() ? previous_record_.manifest_key() : "");
+  for (const ObjectInfo& object : store.List(GetDeletedSuccessorPrefix(spec_.name()), "")) text += object.key;
+  return ComputeChecksum(text);
 }
 
 void Handover::CheckNoOtherSuccessor(ObjectStore& store) const {
   if (!RetiresPredecessor() || !predecessor_record_.has_successor()) return;
   const std::optional<std::string> store_seed = store.Read(kHandoverSeedKey);
-  if (!store_seed || ComputeHandoverId(*store_seed) != predecessor_record_.successor().handover_id()) {
+  if (!store_seed || ComputeHandoverId(store, *store_seed) != predecessor_record_.successor().handover_id()) {
     throw MakeRetiredJobError(predecessor_record_);
   }
 }
@@ -162,7 +182,7 @@ void Handover::RetirePredecessor(ObjectStore& store, const proto::JobRecord& rec
   successor.set_store_location(NormalizeLocation(spec_.store_location(), std::filesystem::current_path()));
   successor.set_name(record.name());
   successor.set_inherits_state(start_ == SuccessorStart::kInheritState);
-  successor.set_handover_id(ComputeHandoverId(store.Read(kHandoverSeedKey).value()));
+  successor.set_handover_id(ComputeHandoverId(store, store.Read(kHandoverSeedKey).value()));
   RetireJob(*predecessor_store_, predecessor_record_, successor);
 }
 

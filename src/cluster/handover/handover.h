@@ -10,6 +10,10 @@
 
 namespace lockstep {
 
+// Precedes the deletion of the ended `job` from the log of `store`. If it is a successor that has saved a checkpoint, a
+// later job of its name counts as a second successor. Blocks.
+void RecordDeletedSuccessor(ObjectStore& store, const proto::JobRecord& job);
+
 // The part of one admission that concerns the job's role and its predecessor (journal/handover-through-the-store.md).
 //
 // A successor validates its job, copies the checkpoint, stores its handover id, retires the predecessor under that id,
@@ -43,7 +47,7 @@ class Handover {
  private:
   bool RetiresPredecessor() const { return start_ && spec_.role() != proto::TRIAL; }
   void ReadPredecessor();
-  uint64_t ComputeHandoverId(const std::string& store_seed) const;
+  uint64_t ComputeHandoverId(ObjectStore& store, const std::string& store_seed) const;
 
   const proto::JobRecord previous_record_;
   const proto::JobSpec& spec_;

@@ -64,7 +64,7 @@ bool MergeRetirements(const proto::LogEntry& latest_entry, proto::LogEntry& lead
   for (const proto::JobRecord& retired : latest_entry.jobs()) {
     if (!retired.has_successor()) continue;
     proto::JobRecord* record = FindJob(leader_entry, retired.name());
-    LOCKSTEP_CHECK(record != nullptr, "log entry {} has the unknown job '{}'", latest_entry.sequence(), retired.name());
+    if (record == nullptr) record = &(*leader_entry.add_jobs() = retired);
     if (record->manifest_key() != retired.manifest_key()) return false;
     *record->mutable_successor() = retired.successor();
   }

@@ -24,6 +24,7 @@ void RetireJob(ObjectStore& store, const proto::JobRecord& predecessor, const pr
 
 // For a leader whose append has failed. If only retirements separate `latest_entry` from its own entries, copies them
 // into its state `leader_entry` and returns true. Returns false if it is fenced, or has resumed a retired job.
+// A job whose deletion has lost to its retirement gets its record back.
 bool MergeRetirements(const proto::LogEntry& latest_entry, proto::LogEntry& leader_entry);
 
 }  // namespace lockstep

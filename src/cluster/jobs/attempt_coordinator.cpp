@@ -8,6 +8,7 @@
 #include "checkpoint/garbage_collection.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/stored_message.h"
 #include "checkpoint/table_snapshots.h"
 #include "cluster/jobs/attempt_metrics.h"
@@ -194,7 +195,7 @@ void AttemptCoordinator::ConfirmPartitions() {
 
 void AttemptCoordinator::WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id) {
   parts_.clear();
-  const std::string key = log_.IssueManifestKey(GetRecord().job_id());
+  const std::string key = log_.IssueManifestKey(GetStorageId(GetRecord()));
   scope_.RunBlocking(
       [store = context_.store, key, manifest = std::move(manifest)] {
         proto::Manifest written_manifest = *manifest;
@@ -226,8 +227,8 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   send_command_(command);
   scope_.RunBlocking(
       [store = context_.store, record = GetRecord(), manifest = job_.manifest, is_first] {
-        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key(), *manifest);
-        if (is_first) DeleteUnreferencedSnapshots(*store, record.job_id(), *manifest);
+        DeleteManifestsBefore(*store, GetStorageId(record), record.manifest_key(), *manifest);
+        if (is_first) DeleteUnreferencedSnapshots(*store, GetStorageId(record), *manifest);
       },
       [] {}, [](const proto::Failure& failure) { spdlog::warn("deleting old manifests: {}", failure.message()); });
 
@@ -274,10 +275,10 @@ void AttemptCoordinator::RecordPositions() {
   const bool deletes_expired = now >= next_position_deletion_time_;
   if (deletes_expired) next_position_deletion_time_ = now + kPositionDeletionInterval;
   scope_.RunBlocking(
-      [store = context_.store, job_id = GetRecord().job_id(), manifest = job_.manifest, deletes_expired,
+      [store = context_.store, storage_id = GetStorageId(GetRecord()), manifest = job_.manifest, deletes_expired,
        wall_time_ms = context_.environment.GetWallTimeMs()] {
-        WritePositions(*store, job_id, *manifest, wall_time_ms);
-        if (deletes_expired) DeleteExpiredPositions(*store, job_id);
+        WritePositions(*store, storage_id, *manifest, wall_time_ms);
+        if (deletes_expired) DeleteExpiredPositions(*store, storage_id);
       },
       [] {}, [](const proto::Failure& failure) { spdlog::warn("recording read positions: {}", failure.message()); });
 }

@@ -17,18 +17,16 @@ void EndedJobCollector::AddJob(proto::JobRecord job, uint64_t next_id) {
 }
 
 void EndedJobCollector::CollectNextJob() {
-  scope_.RunBlocking(
-      [store = context_.store, job = jobs_.front()] {
-        CollectEndedJob(*store, job.first, job.second, /*may_be_resubmitted=*/true);
-      },
-      [this] { FinishCollection(); },
-      [this](const proto::Failure& failure) {
-        // A resubmission deletes the job's manifest, which is no cause for a warning.
-        spdlog::debug("deleting the obsolete objects of job '{}': {}", jobs_.front().first.name(), failure.message());
-        if (!IsTransient(failure)) return FinishCollection();
-        jobs_.push_back(jobs_.front());
-        scope_.PostDelayed(kCollectionRetryDelay, [this] { FinishCollection(); });
-      });
+  scope_.RunBlocking([store = context_.store, job = jobs_.front()] { CollectEndedJob(*store, job.first, job.second); },
+                     [this] { FinishCollection(); },
+                     [this](const proto::Failure& failure) {
+                       // A resubmission deletes the job's manifest, which is no cause for a warning.
+                       spdlog::debug("deleting the obsolete objects of job '{}': {}", jobs_.front().first.name(),
+                                     failure.message());
+                       if (!IsTransient(failure)) return FinishCollection();
+                       jobs_.push_back(jobs_.front());
+                       scope_.PostDelayed(kCollectionRetryDelay, [this] { FinishCollection(); });
+                     });
 }
 
 void EndedJobCollector::FinishCollection() {

@@ -8,7 +8,10 @@
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/pending_imports.h"
+#include "checkpoint/position_history.h"
 #include "checkpoint/savepoint.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/handover/handover.h"
@@ -52,7 +55,7 @@ bool AdmitRunJob(ObjectStore& store, const proto::JobSpec& spec, const PhysicalP
   const proto::JobRecord record = FindOrCreateRecord(entry, spec.name(), random);
   entry.set_last_issued_id(entry.last_issued_id() + 1);
   try {
-    const std::string manifest_key = GetManifestKey(record.job_id(), entry.last_issued_id(), random());
+    const std::string manifest_key = GetManifestKey(GetStorageId(record), entry.last_issued_id(), random());
     JobIdReservations reservations;
     const Admission admission = AdmitJob(store, record, spec, plan, manifest_key, reservations);
     entry.clear_jobs();
@@ -98,7 +101,10 @@ std::optional<proto::Savepoint> SelectSavepoint(ObjectStore& store, const proto:
     spdlog::warn("{}", warning);
     return std::nullopt;
   }
-  if (savepoint.record().manifest_key() == record.restored_manifest_key()) return std::nullopt;
+  if (savepoint.record().manifest_key() == record.restored_manifest_key()) {
+    // The role decides the job's id.
+    return has_own_checkpoint || spec.role() == record.role() ? std::nullopt : std::optional(savepoint);
+  }
   const bool is_same_job = savepoint.record().job_id() == record.job_id();
   if (is_same_job && savepoint.record().manifest_key() == record.manifest_key()) return std::nullopt;
   if (!has_own_checkpoint) return savepoint;
@@ -117,11 +123,8 @@ JobEdit ComputeSavepointEdit(const proto::Savepoint& savepoint, const proto::Job
                         GetRelocatableManifest(savepoint), spec, plan);
 }
 
-// Returns the record of the restored job.
-proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name, const proto::Savepoint& savepoint,
-                                    JobIdReservations& reservations) {
-  // Sinks know the job by its id, and refuse it if they have rows from after the savepoint.
-  const std::string& job_id = savepoint.record().job_id();
+void ReserveJobId(ObjectStore& store, const std::string& job_id, const std::string& name,
+                  JobIdReservations& reservations) {
   reservations.ReserveJobId(job_id, name);
   const proto::LogEntry entry = ReadLatestEntry(store);
   for (const proto::JobRecord& other : entry.jobs()) {
@@ -132,13 +135,47 @@ proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name,
           other.name());
     }
   }
+}
+
+// Sinks know a job by its id, and refuse it if they have rows from after the savepoint. A trial writes other sinks, and
+// must share no transactional id or progress record with the original job. It keeps those of the trial that it
+// replaces.
+std::string ChooseJobId(const proto::JobRecord& replaced, const proto::Savepoint& savepoint, const proto::JobSpec& spec,
+                        const std::string& new_id) {
+  if (spec.role() != proto::TRIAL) return savepoint.record().job_id();
+  const bool has_own_id = replaced.role() == proto::TRIAL && replaced.job_id() != savepoint.record().job_id();
+  return has_own_id ? replaced.job_id() : new_id;
+}
+
+// Returns the trails in `store` that are proven to be of ancestors of `savepoint`.
+std::vector<proto::TrailRange> FindAncestorTrails(ObjectStore& store, const proto::JobRecord& replaced,
+                                                  const proto::Manifest& replaced_manifest,
+                                                  const proto::Savepoint& savepoint) {
+  const uint64_t replaced_checkpoint_id = replaced_manifest.checkpoint_id();
+  if (replaced.has_successor() &&
+      GetSavedHistory(savepoint.manifest())
+          .ContainsCheckpoint(GetSavedHistory(replaced_manifest).IdentifyCheckpoint(replaced_checkpoint_id))) {
+    return ListTrailRanges(replaced, replaced_checkpoint_id);
+  }
+  std::vector<proto::TrailRange> ranges = ListTrailRanges(savepoint.record(), savepoint.manifest().checkpoint_id());
+  std::erase_if(ranges, [&](const auto& range) { return !HasAncestorPositions(store, range, savepoint.manifest()); });
+  return ranges;
+}
+
+proto::JobRecord CreateRestoredRecord(const proto::JobRecord& replaced, const proto::Savepoint& savepoint,
+                                      const proto::JobSpec& spec, const std::string& manifest_key) {
   proto::JobRecord record;
-  record.set_name(name);
-  record.set_job_id(job_id);
+  record.set_name(replaced.name());
+  // The key has a random nonce. A repetition with a later checkpoint of the same job reuses the copied objects.
+  record.set_storage_id(fmt::format("{:016x}", ComputeChecksum(manifest_key + GetStorageId(savepoint.record()))));
+  record.set_job_id(ChooseJobId(replaced, savepoint, spec, record.storage_id()));
   record.set_shard_count(savepoint.record().shard_count());
   record.set_is_drained(savepoint.record().is_drained());
+  *record.mutable_published_units() = savepoint.record().published_units();
   record.set_restored_checkpoint_id(savepoint.manifest().checkpoint_id());
   record.set_restored_manifest_key(savepoint.record().manifest_key());
+  record.set_restored_location(spec.savepoint_location());
+  if (spec.role() == proto::TRIAL) RecordOriginalLocations(savepoint, record);
   return record;
 }
 
@@ -154,17 +191,18 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, const proto:
   const bool is_inherited = savepoint.has_value();
   if (!is_inherited) savepoint = SelectSavepoint(store, record, manifest, spec, warning);
   if (savepoint) {
-    manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint->record().job_id()));
-    const std::string replaced_manifest_key = record.manifest_key();
-    record = ReserveRestoredJob(store, record.name(), *savepoint, reservations);
-    record.set_restored_location(spec.savepoint_location());
-    if (spec.role() == proto::TRIAL) RecordOriginalLocations(*savepoint, record);
+    ReserveJobId(store, savepoint->record().job_id(), record.name(), reservations);
+    const proto::JobRecord replaced =
+        std::exchange(record, CreateRestoredRecord(record, *savepoint, spec, manifest_key));
     const auto source_store = is_inherited ? handover.predecessor_store() : OpenObjectStore(spec.savepoint_location());
     edit = is_inherited ? ComputeJobEdit(*source_store, savepoint->record(), savepoint->manifest(), spec, plan)
                         : ComputeSavepointEdit(*savepoint, spec, plan);
-    *savepoint->mutable_manifest() = std::move(edit.manifest);
-    ImportSavepoint(*source_store, store, replaced_manifest_key, *savepoint);
-    edit.manifest = savepoint->manifest();
+    const std::vector<proto::TrailRange> trails = FindAncestorTrails(store, replaced, manifest, *savepoint);
+    record.mutable_inherited_trails()->Assign(trails.begin(), trails.end());
+    RegisterPendingImport(store, manifest_key, record.storage_id());
+    if (!replaced.manifest_key().empty()) RegisterPendingImport(store, manifest_key, GetStorageId(replaced));
+    ImportSavepoint(*source_store, *savepoint, store, record.storage_id(), edit.manifest);
+    manifest_key.replace(0, GetManifestPrefix(GetStorageId(replaced)).size(), GetManifestPrefix(record.storage_id()));
   } else {
     edit = ComputeJobEdit(store, record, manifest, spec, plan);
   }
@@ -183,6 +221,24 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, const proto:
   const std::string refusals = DescribeRefusals(plan.logical_plan);
   warning += (warning.empty() || refusals.empty() ? "" : "\n") + refusals;
   return {record, edit.changes, warning};
+}
+
+Admission AdmitJobWithRetries(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
+                              const PhysicalPlan& plan, const std::string& manifest_key,
+                              JobIdReservations& reservations) {
+  proto::Manifest manifest;
+  if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
+  for (int attempt_count = 0; attempt_count < kMaxHandoverAttemptCount; ++attempt_count) {
+    const Handover handover(record, manifest.checkpoint_id(), spec, plan);
+    try {
+      return AdmitJobOnce(store, record, manifest, handover, spec, plan, manifest_key, reservations);
+    } catch (const JobError&) {
+      if (!handover.HasPredecessorAdvanced()) throw;
+    }
+  }
+  throw PlanError(
+      "the predecessor replaces its checkpoints faster than they can be copied; stop it first, or start "
+      "the trial with --from-savepoint");
 }
 
 // Returns std::nullopt unless the job would inherit its predecessor's checkpoint.
@@ -233,19 +289,20 @@ proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::str
 Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
                    const PhysicalPlan& plan, const std::string& manifest_key, JobIdReservations& reservations) {
   if (record.manifest_key().empty()) CheckNewJobName(record.name());
-  proto::Manifest manifest;
-  if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
-  for (int attempt_count = 0; attempt_count < kMaxHandoverAttemptCount; ++attempt_count) {
-    const Handover handover(record, manifest.checkpoint_id(), spec, plan);
-    try {
-      return AdmitJobOnce(store, record, manifest, handover, spec, plan, manifest_key, reservations);
-    } catch (const JobError&) {
-      if (!handover.HasPredecessorAdvanced()) throw;
+  try {
+    return AdmitJobWithRetries(store, record, spec, plan, manifest_key, reservations);
+  } catch (const PlanError&) {
+    if (MayImportCheckpoint(record, spec)) {
+      proto::LogEntry unchanged_entry;
+      *unchanged_entry.add_jobs() = record;
+      CollectPendingImport(store, unchanged_entry, manifest_key);
     }
+    throw;
   }
-  throw PlanError(
-      "the predecessor replaces its checkpoints faster than they can be copied; stop it first, or start "
-      "the trial with --from-savepoint");
+}
+
+bool MayImportCheckpoint(const proto::JobRecord& record, const proto::JobSpec& spec) {
+  return !spec.savepoint_location().empty() || spec.has_predecessor() || record.has_predecessor();
 }
 
 Admission AdmitVersionRemoval(ObjectStore& store, proto::JobRecord record, const PhysicalPlan& running_plan,

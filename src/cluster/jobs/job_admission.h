@@ -36,6 +36,9 @@ struct Admission {
 Admission AdmitJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
                    const PhysicalPlan& plan, const std::string& manifest_key, JobIdReservations& reservations);
 
+// Whether the admission of `spec` may leave objects for CollectPendingImport.
+bool MayImportCheckpoint(const proto::JobRecord& record, const proto::JobSpec& spec);
+
 // As AdmitJob, for the edit of ComputeVersionRemoval.
 Admission AdmitVersionRemoval(ObjectStore& store, proto::JobRecord record, const PhysicalPlan& running_plan,
                               const std::string& manifest_key);

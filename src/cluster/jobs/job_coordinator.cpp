@@ -8,6 +8,7 @@
 #include "checkpoint/garbage_collection.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/stored_message.h"
 #include "checkpoint/table_snapshots.h"
 #include "cluster/backoff.h"
@@ -37,9 +38,9 @@ struct PreparedJob {
 };
 
 // Reads the manifest if `job` lacks it, and writes one under `new_key` if it is out of date. Blocks.
-PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, LoadedJob job, const std::string& job_id,
-                       const std::string& manifest_key, const std::string& new_key, Environment& environment,
-                       Duration start_time) {
+PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, LoadedJob job,
+                       const std::string& storage_id, const std::string& manifest_key, const std::string& new_key,
+                       Environment& environment, Duration start_time) {
   proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
   const std::string stored_bytes = manifest.SerializeAsString();
   if (ConvertManifest(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
@@ -49,7 +50,7 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
                                              environment.GetMonotonicTime() - start_time);
   };
   open_monitors();  // They observe the other tables while the listing of one blocks.
-  job.plan->connectors.snapshot_store->RaiseKeyPrefix(GetSnapshotKeyPrefix(job_id, manifest.checkpoint_id()));
+  job.plan->connectors.snapshot_store->RaiseKeyPrefix(GetSnapshotKeyPrefix(storage_id, manifest.checkpoint_id()));
   UpdatePartitions(job.plan, manifest, environment);
   open_monitors();
   const bool has_new_manifest = manifest.SerializeAsString() != stored_bytes;
@@ -105,11 +106,12 @@ void JobCoordinator::PrepareAttempt() {
   if (hold_ && (!hold_->drains || hold_->is_reached)) return ReachHold();
   if (job_.plan == nullptr) return CompilePlan();
   if (!needs_listing_) return job_.manifest != nullptr ? ClaimSinks() : LoadManifest();
-  const std::string new_key = log_.IssueManifestKey(GetRecord().job_id());
+  const std::string new_key = log_.IssueManifestKey(GetStorageId(GetRecord()));
   attempt_scope_.RunBlocking(
-      [job_id = GetRecord().job_id(), store = context_.store, plan_provider = context_.plan_provider, job = job_,
-       key = GetRecord().manifest_key(), new_key, &environment = context_.environment, start_time = creation_time_] {
-        return PrepareJob(*store, plan_provider, job, job_id, key, new_key, environment, start_time);
+      [storage_id = GetStorageId(GetRecord()), store = context_.store, plan_provider = context_.plan_provider,
+       job = job_, key = GetRecord().manifest_key(), new_key, &environment = context_.environment,
+       start_time = creation_time_] {
+        return PrepareJob(*store, plan_provider, job, storage_id, key, new_key, environment, start_time);
       },
       [this, new_key](PreparedJob prepared) {
         job_ = std::move(prepared.job);
@@ -394,16 +396,14 @@ void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
     if (!GetRecord().is_drained()) collector_.AddJob(GetRecord(), next_attempt_id);
     return announce_end();
   }
-  job_scope_.RunBlocking(
-      [store = context_.store, record = GetRecord(), next_attempt_id] {
-        CollectEndedJob(*store, record, next_attempt_id, /*may_be_resubmitted=*/false);
-      },
-      announce_end,
-      [this, announce_end, next_attempt_id](const proto::Failure& failure) {
-        spdlog::warn("deleting the parts of a job that has ended: {}", failure.message());
-        collector_.AddJob(GetRecord(), next_attempt_id);
-        announce_end();
-      });
+  job_scope_.RunBlocking([store = context_.store, record = GetRecord(),
+                          next_attempt_id] { CollectEndedJob(*store, record, next_attempt_id); },
+                         announce_end,
+                         [this, announce_end, next_attempt_id](const proto::Failure& failure) {
+                           spdlog::warn("deleting the parts of a job that has ended: {}", failure.message());
+                           collector_.AddJob(GetRecord(), next_attempt_id);
+                           announce_end();
+                         });
 }
 
 JobStatus JobCoordinator::GetStatus() const {

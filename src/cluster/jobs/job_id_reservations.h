@@ -8,8 +8,8 @@
 
 namespace lockstep {
 
-// The job ids of the savepoints that a leader is restoring, until its log has them. Two jobs with one id would delete
-// each other's checkpoints. Thread-safe.
+// The job ids of the savepoints that a leader is restoring, until its log has them. Two jobs with one id would fence
+// each other's Kafka producers. Thread-safe.
 class JobIdReservations {
  public:
   // Throws PlanError if a job of another name has reserved `job_id`.

@@ -8,6 +8,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/table_snapshots.h"
 #include "cluster/backoff.h"
 #include "cluster/jobs/partition_discovery.h"
@@ -83,7 +84,7 @@ ValidatedEdit ValidateEdit(ObjectStore& store, const PlanProvider& plan_provider
       ComputeJobEdit(store, job.record, *job.manifest, spec, *result.submitted_plan, /*assumes_clean_stop=*/true);
   result.plan = std::make_shared<const PhysicalPlan>(std::move(edit.plan));
   result.plan->connectors.snapshot_store->RaiseKeyPrefix(
-      GetSnapshotKeyPrefix(job.record.job_id(), edit.manifest.checkpoint_id()));
+      GetSnapshotKeyPrefix(GetStorageId(job.record), edit.manifest.checkpoint_id()));
   UpdatePartitions(result.plan, edit.manifest, environment);
   result.manifest = std::make_shared<const proto::Manifest>(std::move(edit.manifest));
   ValidateWrittenSinks(job, result);
@@ -162,7 +163,7 @@ void LiveEdit::AdmitEdit() {
   spdlog::debug("job '{}': admitting an edit", spec_.name());
   scope_.RunBlocking(
       [store = context_.store, record = GetRecord(), spec = spec_, plan = submitted_plan_,
-       is_removal = IsVersionRemoval(), key = log_.IssueManifestKey(GetRecord().job_id())] {
+       is_removal = IsVersionRemoval(), key = log_.IssueManifestKey(GetStorageId(GetRecord()))] {
         if (is_removal) return AdmitVersionRemoval(*store, record, *plan, key);
         JobIdReservations reservations;
         return AdmitJob(*store, record, spec, *plan, key, reservations);

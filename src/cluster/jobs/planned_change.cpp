@@ -80,6 +80,7 @@ void PlannedChange::LimitPreloadTime(Duration timeout) {
 }
 
 void PlannedChange::HandleTick() {
+  if (has_requested_checkpoints_) return CheckEndedJobs();
   if (context_.environment.GetMonotonicTime() >= std::min(preload_deadline_, progress_time_ + kPreloadTimeout)) {
     RequestCheckpoints();
   }
@@ -99,7 +100,19 @@ void PlannedChange::RequestCheckpoints() {
   scope_.PostDelayed(kCheckpointTimeout, [this] { CheckCheckpointProgress(); });
 }
 
+// A job that has ended saves no further checkpoint, and may have been deleted.
+void PlannedChange::CheckEndedJobs() {
+  const auto has_ended = [this](const auto& item) {
+    const auto job = jobs_.find(item.first);
+    return job == jobs_.end() || job->second->has_ended();
+  };
+  if (std::erase_if(unsaved_jobs_, has_ended) != 0 && unsaved_jobs_.empty())
+    scope_.Post([this] { ReportReady(/*is_saved=*/true); });
+}
+
 void PlannedChange::CheckCheckpointProgress() {
+  CheckEndedJobs();
+  if (unsaved_jobs_.empty()) return;
   bool has_progress = false;
   for (auto& [name, previous] : unsaved_jobs_) {
     // The request has ended with its attempt.

@@ -38,6 +38,7 @@ class PlannedChange {
  private:
   void StartPreloadRound();
   void RequestCheckpoints();
+  void CheckEndedJobs();
   void CheckCheckpointProgress();
   void ReportReady(bool is_saved);
 

@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/backoff.h"
@@ -263,8 +264,8 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
   std::shared_ptr<SinkPublisher>& publisher = destinations_.at(destination_id).publishers[shard_index];
   if (publisher != nullptr) return publisher;
   if (destination_id < 0) {
-    return publisher =
-               CreateTrailPublisher(context_.store, context_.environment, job_.job_id(), destination_id, shard_index);
+    return publisher = CreateTrailPublisher(context_.store, context_.environment, GetStorageId(job_), destination_id,
+                                            shard_index);
   }
   const Sink& sink = *plan_->connectors.sinks.at(destination_id);
   const PublisherOptions options{.job_id = job_.job_id(),

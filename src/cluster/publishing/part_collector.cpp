@@ -6,6 +6,7 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 
@@ -20,8 +21,8 @@ constexpr size_t kMaxAlwaysListedShardCount = 4;
 // A node of an earlier attempt can write to a shard at any time.
 std::set<int> SelectNonemptyShards(ObjectStore& store, const proto::JobRecord& job, const std::set<int>& shards) {
   std::set<int> nonempty_shards;
-  for (const ObjectInfo& object : store.List(GetPartPrefix(job.job_id()), "")) {
-    if (const int shard = ParseShardIndex(job.job_id(), object.key); shards.contains(shard))
+  for (const ObjectInfo& object : store.List(GetPartPrefix(GetStorageId(job)), "")) {
+    if (const int shard = ParseShardIndex(GetStorageId(job), object.key); shards.contains(shard))
       nonempty_shards.insert(shard);
   }
   return nonempty_shards;
@@ -40,7 +41,7 @@ void PartCollector::CollectAbandonedParts(uint64_t restored_checkpoint_id) {
   scope_.RunBlocking(
       [store = context_.store, job = job_, shards = owned_shards_, restored_checkpoint_id] {
         for (const int shard : shards) {
-          DeleteAbandonedParts(*store, job.job_id(), shard, job.attempt_id(), restored_checkpoint_id);
+          DeleteAbandonedParts(*store, GetStorageId(job), shard, job.attempt_id(), restored_checkpoint_id);
         }
       },
       [] {},
@@ -60,7 +61,9 @@ void PartCollector::RetainOutput(uint64_t checkpoint_id, const proto::PartRefere
 
 void PartCollector::AddBorrowedKeys(const std::set<std::string>& state_keys, proto::PartSaved& part) const {
   for (const std::string& key : state_keys) {
-    if (!owned_shards_.contains(ParseShardIndex(job_.job_id(), key)))
+    LOCKSTEP_CHECK(key.starts_with(GetPartPrefix(GetStorageId(job_))), "job '{}' refers to the foreign object '{}'",
+                   job_.name(), key);
+    if (!owned_shards_.contains(ParseShardIndex(GetStorageId(job_), key)))
       part.add_borrowed_key_hashes(ComputeChecksum(key));
   }
 }
@@ -90,9 +93,9 @@ void PartCollector::StartCollection() {
        lists_each_shard = owned_shards_.size() <= std::max<size_t>(kMaxAlwaysListedShardCount, node_count_),
        wall_time_ms = context_.environment.GetWallTimeMs()] {
         for (const int shard : is_full || lists_each_shard ? shards : SelectNonemptyShards(*store, job, shards)) {
-          DeleteUnreferencedParts(*store, job.job_id(), shard, job.attempt_id(), collection.checkpoint_id,
+          DeleteUnreferencedParts(*store, GetStorageId(job), shard, job.attempt_id(), collection.checkpoint_id,
                                   std::bind_front(&Collection::IsReferenced, &collection));
-          if (is_full) DeleteExpiredAudit(*store, job.job_id(), shard, wall_time_ms);
+          if (is_full) DeleteExpiredAudit(*store, GetStorageId(job), shard, wall_time_ms);
         }
       },
       finish_collection,

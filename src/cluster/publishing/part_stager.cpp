@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "connectors/sink_committer.h"
 
@@ -55,7 +56,7 @@ PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan>
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       max_deferred_bytes_(std::min(memory_limit / kDeferredShareDivisor, kMaxDeferredBytes)),
       writer_(std::make_shared<PartWriter>(
-          context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_, std::move(cache),
+          context.store, GetStorageId(job), node_index, job.attempt_id(), flush_bytes_, std::move(cache),
           std::move(restored), CreateUploadQueue(context.store, context.environment, memory_limit, flush_bytes_))),
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/storage_id.h"
 #include "server/monitoring/event_time.h"
 
 namespace lockstep {
@@ -47,10 +48,10 @@ void JobHistory::AddSamples(const ClusterStatus& status, int64_t wall_time_ms) {
   std::map<std::string, Series> previous_series = std::exchange(series_, {});
   std::multimap<int64_t, std::string> ended_job_ids;  // By the time of their last sample.
   for (const JobStatus& job : status.jobs) {
-    if (!job.has_attempt && !previous_series.contains(job.record.job_id())) continue;
-    Series& series = series_[job.record.job_id()] = std::move(previous_series[job.record.job_id()]);
+    if (!job.has_attempt && !previous_series.contains(GetStorageId(job.record))) continue;
+    Series& series = series_[GetStorageId(job.record)] = std::move(previous_series[GetStorageId(job.record)]);
     if (!IsJobActive(job.record) && !series.samples.empty())
-      ended_job_ids.emplace(series.samples.back()["time"].get<int64_t>(), job.record.job_id());
+      ended_job_ids.emplace(series.samples.back()["time"].get<int64_t>(), GetStorageId(job.record));
     if (!job.has_attempt) continue;
     AppendBounded(FormatSample(job, wall_time_ms), kMaxSampleCount, series.samples);
     const CheckpointTiming& timing = job.last_checkpoint;
@@ -65,9 +66,9 @@ void JobHistory::AddSamples(const ClusterStatus& status, int64_t wall_time_ms) {
   while (ended_job_ids.size() > kMaxEndedJobCount) series_.erase(ended_job_ids.extract(ended_job_ids.begin()).mapped());
 }
 
-Json JobHistory::FormatHistory(const std::string& job_id) const {
+Json JobHistory::FormatHistory(const std::string& storage_id) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = series_.find(job_id);
+  const auto entry = series_.find(storage_id);
   if (entry == series_.end()) return {{"samples", Json::array()}, {"checkpoints", Json::array()}};
   return {{"samples", entry->second.samples}, {"checkpoints", entry->second.checkpoints}};
 }

@@ -22,7 +22,7 @@ class JobHistory {
   void AddSamples(const ClusterStatus& status, int64_t wall_time_ms);
 
   // The document of GET /api/v1/jobs/NAME/history, without its `time`.
-  nlohmann::json FormatHistory(const std::string& job_id) const;
+  nlohmann::json FormatHistory(const std::string& storage_id) const;
 
  private:
   struct Series {

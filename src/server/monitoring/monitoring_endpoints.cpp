@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "checkpoint/storage_id.h"
 #include "server/monitoring/page_assets.h"
 #include "server/monitoring/plan_json.h"
 #include "server/monitoring/prometheus_metrics.h"
@@ -134,7 +135,7 @@ MonitoringResponse MonitoringEndpoints::ReadJobDocument(const ClusterStatus& clu
   const auto job = std::ranges::find(cluster.jobs, job_name, [](const JobStatus& job) { return job.record.name(); });
   if (job == cluster.jobs.end()) return MakeErrorResponse(404, fmt::format("the cluster has no job '{}'", job_name));
   if (document_name == "plan") return ReportPlan(*job);
-  Json history = history_.FormatHistory(job->record.job_id());
+  Json history = history_.FormatHistory(GetStorageId(job->record));
   history["time"] = GetWallTimeMs();
   return MakeJsonResponse(200, history);
 }

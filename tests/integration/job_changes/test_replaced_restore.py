@@ -57,6 +57,10 @@ def test_killed_restore_keeps_the_overrides_of_the_earlier_restore(
             else:
                 assert "would repeat rows" in job.wait_for_exit(FAILED_STATUS)
     if is_interrupted:
+        assert "idle" in [override["kind"] for override in read_audit(tmp_path, "--overrides")]
+        # Up to release 0.4.0, such a restore had deleted those overrides, and left this marker.
+        for path in list(tmp_path.glob(".lockstep/manifests/*")):
+            path.with_name(f"{path.name}-replaced").touch()
         assert "was interrupted" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
     with RunningJob(tmp_path, "--from-savepoint", "newer") as job:
         job.wait_for_checkpoints(2)
