@@ -14,6 +14,7 @@ from typing import get_args
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 
+from .branch_sequence import BranchSequence
 from .checker import ViolationError
 from .cluster_sequence import ClusterSequence
 from .edits import Profile
@@ -47,11 +48,13 @@ def run_sequence(
 ) -> collections.Counter[str]:
     with tempfile.TemporaryDirectory(prefix="lockstep-lifecycle-", ignore_cleanup_errors=True) as directory:
         profile = settings.profiles[seed % len(settings.profiles)]
-        sequence = (
-            ClusterSequence(settings, driver, Path(directory), seed)
-            if profile == "cluster"
-            else LifecycleSequence(settings, driver, Path(directory), seed, profile)
-        )
+        sequence: LifecycleSequence | BranchSequence
+        if profile == "branches":
+            sequence = BranchSequence(settings, driver, Path(directory), seed)
+        elif profile == "cluster":
+            sequence = ClusterSequence(settings, driver, Path(directory), seed)
+        else:
+            sequence = LifecycleSequence(settings, driver, Path(directory), seed, profile)
         try:
             sequence.run_steps()
         except ViolationError as error:

@@ -8,8 +8,8 @@ from typing import Literal, get_args
 from .job import Destination, Job, Logic, Query, Shape
 
 # "spill" adds queries that share operators, and memory limits. "avro" adds rolling Avro sinks. Each favours its edits.
-# "cluster" takes one of the others, and edits the job while it runs.
-Profile = Literal["basic", "spill", "avro", "declarations", "cluster"]
+# "cluster" takes one of the others, and edits the job while it runs. "branches" has a job of its own.
+Profile = Literal["basic", "spill", "avro", "declarations", "cluster", "branches"]
 MAX_WATERMARK_DELAY_SECONDS = 3
 SHARED_SHAPES: list[Shape] = ["ordered", "session"]
 EDIT_KINDS = [

@@ -163,6 +163,13 @@ def run_life_cycle_fuzzer(directory, *options):
 
 
 @pytest.mark.usefixtures("require_micromamba")
+def test_branches_of_a_job_share_nothing(tmp_path):
+    report = run_life_cycle_fuzzer(tmp_path, "--sequences=6", "--profiles=branches")
+    for count_name in ("rollback", "restore after delete", "handover after a trial", "key edit"):
+        assert count_name in report
+
+
+@pytest.mark.usefixtures("require_micromamba")
 def test_life_cycles_lose_and_repeat_no_row(tmp_path):
     report = run_life_cycle_fuzzer(tmp_path, "--sequences=24", "--profiles=basic")
     for count_name in ("edit accepted: logic", "edit refused", "restore accepted", "restore refused", "rows checked"):
