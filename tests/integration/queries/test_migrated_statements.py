@@ -2,8 +2,10 @@
 
 import pytest
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_event_job, write_partitions
-from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows
+from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from refusable_jobs import run_unless_refused
 
 
 def write_derived_table_job(directory, sink, statements):
@@ -82,3 +84,11 @@ def test_a_job_with_a_checkpoint_ignores_a_savepoint_of_flink(tmp_path):
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
     path.write_text(f"SET 'execution.state-recovery.path' = 'savepoints/savepoint-1';\n{path.read_text()}")
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
+
+
+@mark_known_bug(559)
+def test_a_unicode_space_is_no_part_of_a_column_name(tmp_path):
+    """Flink refuses the file."""
+    write_partitions(tmp_path / "input", [['{"id":1}']])
+    write_job(tmp_path, FILE_SOURCE, source_columns="\u3000id INT")
+    assert not run_unless_refused(tmp_path) or read_file_rows(tmp_path) == [{"id": 1}]

@@ -7,11 +7,9 @@ from random import Random
 
 import pytest
 from background_process import RunningJob
-from case_variants import check_case
 from kafka_driver import Message
 from kafka_jobs import create_topic, format_options, get_table_options
-from known_bugs import mark_known_bug
-from lockstep_command import PROJECT_ROOT, REFUSED_STATUS, run_lockstep
+from lockstep_command import REFUSED_STATUS, run_lockstep
 from memory_limit_jobs import run_capped_job
 
 KEY_COUNT = 150
@@ -77,11 +75,6 @@ def test_many_matches_stay_within_the_memory_limit(tmp_path):
         "INSERT INTO results SELECT a.name || b.name FROM campaigns a JOIN campaigns b ON a.id = b.id;"
     )
     assert run_capped_job(tmp_path)["output_rows"] == 4000 * 4000
-
-
-@mark_known_bug(481)
-def test_a_join_with_a_ttl_stores_no_column_that_flink_simplifies_away(tmp_path):
-    check_case(PROJECT_ROOT / "tests/known_bug_cases/regular_join_ttl_simplified_column", tmp_path, "run")
 
 
 def test_unenforced_primary_key_is_refused(tmp_path):

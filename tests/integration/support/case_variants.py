@@ -22,3 +22,12 @@ def check_case(case, directory, *arguments):
     report = json.loads((directory / "report.json").read_text())
     assert report["output_rows"] <= sum(map(len, expected_rows.values()))  # A CSV row may span several lines.
     return report
+
+
+def check_updating_case(case, directory, *arguments):
+    """Runs a case with `print` sinks, and compares the last row of each key with Flink's table."""
+    tables = {}
+    for line in run_lockstep(prepare_job(case, directory), *arguments, "job.sql").stdout.splitlines():
+        sink, row = line.split("> ", 1)
+        tables.setdefault(sink, {})[row.partition('"value_')[0]] = row.encode()
+    assert {sink: sorted(rows.values()) for sink, rows in tables.items()} == read_expected_rows(case)

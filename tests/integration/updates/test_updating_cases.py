@@ -1,8 +1,8 @@
 """The cases under tests/updating_cases leave Flink's tables on both engines."""
 
 import pytest
-from lockstep_command import PROJECT_ROOT, prepare_job, run_lockstep
-from recorded_cases import read_expected_rows
+from case_variants import check_updating_case
+from lockstep_command import PROJECT_ROOT
 
 CASES = sorted((PROJECT_ROOT / "tests" / "updating_cases").iterdir())
 COMMANDS = {
@@ -17,8 +17,4 @@ COMMANDS = {
 @pytest.mark.parametrize("command", COMMANDS.values(), ids=COMMANDS.keys())
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 def test_the_last_printed_rows_are_flinks_table(case, command, tmp_path):
-    tables = {}
-    for line in run_lockstep(prepare_job(case, tmp_path), *command, "job.sql").stdout.splitlines():
-        sink, row = line.split("> ", 1)
-        tables.setdefault(sink, {})[row.partition('"value_')[0]] = row.encode()
-    assert {sink: sorted(rows.values()) for sink, rows in tables.items()} == read_expected_rows(case)
+    check_updating_case(case, tmp_path, *command)
