@@ -352,8 +352,8 @@ std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inn
 }
 
 std::unique_ptr<Operator> CreateTransparentReorderingOperator(std::unique_ptr<Operator> inner_operator,
-                                                              std::vector<int> key_columns) {
-  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::vector(1, std::move(key_columns)),
+                                                              const std::vector<int>& key_columns) {
+  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::vector(1, key_columns),
                                               /*keeps_sort_keys=*/false, /*tags_inner_blocks=*/false);
 }
 

@@ -19,7 +19,7 @@ std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inn
 // The same for an `inner_operator` with one input, whose blocks stay as they are without the wrapper. Their headers
 // must have at least 4 bytes.
 std::unique_ptr<Operator> CreateTransparentReorderingOperator(std::unique_ptr<Operator> inner_operator,
-                                                              std::vector<int> key_columns);
+                                                              const std::vector<int>& key_columns);
 
 using BlockConverter = std::function<std::optional<StateBlock>(const StateBlock& block)>;
 
