@@ -115,13 +115,18 @@ void CheckUpsertedRowsStayCurrent(const Query& query, const TableIdentity& saved
                       changes.front());
     }
   }
-  if (has_failed) return;
+  if (has_failed || !HasUpdatingResult(*query.root)) return;
   // The order of the key's columns means nothing to a database.
   const auto is_harmless = [&](const std::string& key) {
     return key == kKeyFieldsOption && HasSameKeyColumns(*query.sink, saved);
   };
-  if (const auto changes = ListTableChanges(CopyOptions(saved, current, is_harmless), current); !changes.empty())
-    CheckUpdatedTableIsComplete(query, manifest, "a change of " + changes.front() + ",");
+  const std::vector<std::string> changes = ListTableChanges(CopyOptions(saved, current, is_harmless), current);
+  if (changes.empty()) return;
+  throw PlanError(
+      query.location,
+      "this query updates its results, so after a change of {}, a key that does not change again would keep "
+      "its earlier row. Undo that change, or move the sink to a new topic or table, which keeps the state",
+      changes.front());
 }
 
 }  // namespace lockstep
