@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <mutex>
 
 #include "audit/consumed_skips.h"
 #include "audit/missing_input.h"
+#include "audit/override_dependence.h"
 #include "audit/reconciliation_log.h"
 #include "audit/record_spool.h"
 #include "audit/replaced_rows.h"
@@ -667,7 +667,6 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   const bool is_published = IsFullyPublished(earlier_job) && is_same_checkpoint;
 
   std::map<int, ExpectedRows> expected;
-  std::mutex late_record_mutex;
   for (const auto& [pass, queries] : GroupQueriesByPass(plan, job.manifest, sinks, options)) {
     std::vector<QueryRange> ranges;
     std::map<int, std::optional<int64_t>> min_window_starts;
@@ -677,12 +676,8 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
         .thread_count = pass.is_sampled ? CountSampleReaders(options, queries.size()) : options.thread_count};
     reference.decoding_thread_count = options.thread_count / reference.thread_count;
     reference.is_drained = is_published;
-    reference.consume_late_record = [&](const LateRecord& record) {
-      if (!record.depends_on_override) return;
-      const std::lock_guard lock(late_record_mutex);
-      sinks.at(queries.at(record.query_index))
-          .result.override_dependent_records.emplace(record.partition_id, record.position);
-    };
+    OverrideDependence dependence;
+    reference.consume_late_record = std::bind_front(&OverrideDependence::AddLateRecord, &dependence);
     for (const auto& [query_index, table_index] : queries) {
       const SinkScope scope = options.GetScope(table_index);
       expected[query_index].payload_prefix =
@@ -709,6 +704,10 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     SelectInput(store, job, plan.logical_plan, ranges, pass, reference);
     const JobConnectors connectors = CreateConnectorsWithSkips(plan, pass.record_skips);
     RunReferenceQueries(plan, connectors, job.manifest, reference, expected);
+    for (const LateRecord& record : dependence.FindDependentRecords(plan.logical_plan, connectors, reference)) {
+      sinks.at(queries.at(record.query_index))
+          .result.override_dependent_records.emplace(record.partition_id, record.position);
+    }
     for (const auto& [query_index, reason] : FindMissingInput(
              store, job, plan.logical_plan, connectors, reference.inputs, min_window_starts, options.thread_count)) {
       sinks.at(queries.at(query_index)).result.undecided_reason = reason;

@@ -57,7 +57,7 @@ struct SinkVerification {
   std::optional<int64_t>
       first_replayable_window;  // With kChangedQuery, if the windows from this start on are verifiable.
   std::vector<OutputGap> gaps;  // Their rows are not required.
-  // The partition id and position of each late record with LateRecord::depends_on_override.
+  // The partition id and position of each late record that OverrideDependence has found.
   std::set<std::pair<int64_t, int64_t>> override_dependent_records;
   size_t override_dependent_result_count = 0;  // See ReferenceQueryResult.
   // If not empty: the fact that the input, the store or the sink lacks for a verdict, and the way forward. It may be

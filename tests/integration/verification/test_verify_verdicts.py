@@ -1,6 +1,7 @@
 """`verify` accepts correct output and rejects wrong output."""
 
 import dataclasses
+import json
 import shutil
 import subprocess
 
@@ -9,7 +10,7 @@ from background_process import RunningJob
 from cutover_jobs import DIFFERENT_STATUS, format_time, make_row, reconcile, run_file_job
 from event_jobs import FILE_SOURCE, format_event, read_audit, verify_job, write_event_job, write_partitions
 from kafka_driver import Message
-from kafka_jobs import FILE_SINK, create_topic, get_table_options, make_messages, run_job, write_job
+from kafka_jobs import BOUNDED, FILE_SINK, create_topic, get_table_options, make_messages, run_job, write_job
 from lockstep_command import read_committed_rows, run_lockstep
 from refusable_jobs import run_until_unless_refused
 from replay_jobs import get_timestamp, has_marker, produce_events, record_positions, run_until_watermark
@@ -122,16 +123,33 @@ def test_verify_counts_the_late_records_that_depend_on_an_idle_override(kafka, d
     write_event_job(tmp_path, source)
     produce_events(driver, topic, [(1, 0), (11, 0)])
     run_until_watermark(tmp_path, 11)
-    produce_events(driver, topic, [(3, 0), (21, 0)])  # The record at 3 is late by its own partition's watermark.
+    produce_events(driver, topic, [(3, 0), (21, 0)])
     run_until_watermark(tmp_path, 21)
-    assert "depend" not in verify_job(tmp_path, "--strict")
+    # In watermark order the record at 3 is late by its own partition. In append order partition 1 would have kept it.
+    if order == "watermark":
+        assert "depend" not in verify_job(tmp_path, "--strict")
+    dependent_count = 1 if order == "watermark" else 2
     produce_events(driver, topic, [(2, 1), (31, 1)], partition=1)
     run_until_watermark(tmp_path, 31)
     assert [totals["late"] for totals in read_audit(tmp_path, "--json")] == [1, 1]
-    assert verify_job(tmp_path).endswith("overrides, on which 1 late records depend\n")
+    assert verify_job(tmp_path).endswith(f"overrides, on which {dependent_count} late records depend\n")
     output = verify_job(tmp_path, "--strict", expected_status=DIFFERENT_STATUS)
-    assert "results: cannot decide: 1 late records depend on overrides" in output
+    assert f"results: cannot decide: {dependent_count} late records depend on overrides" in output
     assert output.splitlines()[-1].startswith("incomplete")
+
+
+def test_strict_verify_tells_a_straggler_from_a_record_that_a_clock_override_made_late(kafka, driver, tmp_path):
+    """The records at 21 and 13 have one timestamp, but the override moves the first of them to the previous tick."""
+    topic = create_topic(driver, settings={"retention.ms": -1})
+    timestamps_by_second = {1: 1000, 11: 2000, 3: 3000, 21: 4000, 13: 4000, 31: 5000}
+    driver.produce(topic, [Message(format_event(second), timestamp=ms) for second, ms in timestamps_by_second.items()])
+    for offset, expected_status in [(5, 0), (3, DIFFERENT_STATUS)]:
+        directory = write_event_job(tmp_path / str(offset), get_table_options(kafka, topic) | BOUNDED)
+        entry = {"kind": "ignore_timestamps", "table": "events", "partition": 0, "offset": offset, "offset_count": 1}
+        (directory / "overrides").write_text(json.dumps(entry))
+        run_lockstep(directory, "run", "job.sql", "--overrides", "overrides")
+        output = verify_job(directory, "--strict", expected_status=expected_status)
+        assert ("cannot decide: 1 late records depend on overrides" in output) == (expected_status != 0)
 
 
 @pytest.mark.parametrize("is_earlier_release", [False, True])
