@@ -25,11 +25,12 @@ struct PartitionInfo {
 
 // Where to resume a partition. The default is its start.
 struct ReadPosition {
-  std::string resume_token;           // Of a chunk that began at or before `offset`.
-  int64_t offset = 0;                 // Records with a lower offset are skipped.
-  int32_t leader_epoch = -1;          // The last PartitionObservation::leader_epoch of an earlier reader.
-  bool affects_idleness = false;      // Only then does the reader report PartitionObservation::rejects_writes.
-  bool needs_readable_times = false;  // ReadResult::min_readable_age should also cover the time between two reads.
+  std::string resume_token;             // Of a chunk that began at or before `offset`.
+  int64_t offset = 0;                   // Records with a lower offset are skipped.
+  int32_t leader_epoch = -1;            // The last PartitionObservation::leader_epoch of an earlier reader.
+  bool affects_idleness = false;        // Only then does the reader report PartitionObservation::rejects_writes.
+  bool needs_readable_times = false;    // ReadResult::min_readable_age should also cover the time between two reads.
+  bool needs_transaction_ends = false;  // Only then does RecordChunk::readable_timestamp account for transactions.
 };
 
 // The append timestamp of a record that has none. It is below every clock, so it moves none.
@@ -104,6 +105,9 @@ class PartitionReader {
   // Returns about `max_bytes` of records, or at least one, without waiting for the network.
   // Throws JobError if records would be skipped or repeated: an expired offset, a recreated topic, a changed file.
   virtual ReadResult Read(size_t max_bytes) = 0;
+
+  // Gives the nodes' median wall time, to which the next Read relates the outages that this process has observed.
+  virtual void SetWallTime(int64_t /*wall_time_ms*/) {}
 };
 
 // What the readers of one table on one node share, such as broker connections. Thread-safe. It outlives its readers.

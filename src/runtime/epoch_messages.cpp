@@ -11,7 +11,6 @@ constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires
 
 // Bounds the size of reports and plans on sparse input.
 constexpr size_t kMaxStepCount = 32768;
-constexpr size_t kMaxWallTimeCount = 7;
 
 // Both return the fields of every pipeline, and those that only a pipeline with steps has.
 template <typename Report>
@@ -109,7 +108,6 @@ int64_t TableClocks::GetSettledClock(Duration caught_up_age) const {
 void EpochReport::Merge(const EpochReport& other) {
   flags |= other.flags;
   wall_times_ms.insert(wall_times_ms.end(), other.wall_times_ms.begin(), other.wall_times_ms.end());
-  wall_times_ms.resize(std::min(wall_times_ms.size(), kMaxWallTimeCount));
   pipelines.resize(other.pipelines.size());
   for (size_t index = 0; index < pipelines.size(); ++index) {
     PipelineReport& own = pipelines[index];

@@ -115,7 +115,7 @@ struct EpochReport {
 
   std::vector<PipelineReport> pipelines;
   uint16_t flags = 0;                  // Each is set if it holds for any node.
-  std::vector<int64_t> wall_times_ms;  // The wall clocks of a sample of the nodes.
+  std::vector<int64_t> wall_times_ms;  // Each node's wall clock.
 
   bool Has(Flag flag) const { return (flags & flag) != 0; }
   void Merge(const EpochReport& other);

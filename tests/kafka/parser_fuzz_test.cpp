@@ -104,6 +104,7 @@ TEST_F(ParserFuzzTest, FetchResponsesAndRecordBatches) {
     FragmentingStream stream(response, random_);
     WireReader reader(stream, response.size());
     PrefetchState state(std::make_shared<KafkaPartition>(), {}, true);
+    reader.ReadInt32();  // Throttle time.
     for (FetchedPartition& fetched : ReadFetchResponse(reader, {}, kFetchApi.version))
       state.AcceptResponse(std::move(fetched), {});
     BatchCursor cursor = MakeCursor({}, {.keeps_details = true});

@@ -12,7 +12,7 @@ ReadDelay MeasureDelayAfterOutage(Duration readable_age) {
   ReadDelayTimer timer;
   timer.RecordEmptyRead(ReadStatus::kPending, /*is_at_readable_end=*/true, /*unread_record_count=*/0, 10s);
   for (Duration now = 10s; now < 13s; now += 100ms) timer.RecordWait(now);
-  return timer.RecordChunk(/*first_offset=*/0, /*next_offset=*/1, /*unread_record_count=*/0, readable_age, 13s);
+  return timer.RecordChunk(/*has_records=*/true, readable_age, 13s);
 }
 
 TEST(ReadDelayTimerTest, EndsAnOutageWhenTheRecordWasLastUnreadable) {

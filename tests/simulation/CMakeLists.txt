@@ -25,11 +25,12 @@ add_test(NAME simulation_determinism COMMAND simulate --seed 1001 --count 50 --w
 # A checkpoint follows the discovery of a partition while a sink blocks all input.
 add_test(NAME simulation_new_partition COMMAND simulate --seed 702404 --count 1
                                                ${PROJECT_SOURCE_DIR}/tests/cases/outliers_interval_join)
-# Seed 66 is the expected failure of bug 475, in test_failing_schedules.py.
-add_test(NAME simulation_stateless_copy_1 COMMAND simulate --seed 0 --count 66 --workers 2
-                                                  ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
-add_test(NAME simulation_stateless_copy_2 COMMAND simulate --seed 67 --count 134 --workers 2
-                                                  ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
+add_test(NAME simulation_stateless_copy COMMAND simulate --seed 0 --count 201 --workers 2
+                                                ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
+foreach(error_ms 5000 3600000 -3600000)
+  add_test(NAME simulation_clock_error_${error_ms} COMMAND simulate --clock-error-ms=${error_ms} --count 100 --workers 2
+                                                           ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
+endforeach()
 add_test(NAME simulation_trailing_rows COMMAND simulate --count 200 --workers 2 ${CMAKE_CURRENT_SOURCE_DIR}/trailing_rows)
 add_test(NAME simulation_every_operator COMMAND simulate --count 100 --workers 2 ${CMAKE_CURRENT_SOURCE_DIR}/every_operator)
 add_test(NAME simulation_records_without_rows COMMAND simulate --count 200 --workers 2

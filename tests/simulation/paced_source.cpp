@@ -62,6 +62,7 @@ class PacedReader final : public PartitionReader {
       reader_ = nullptr;
     }
     if (!timestamps_.empty()) {
+      chunk.has_producer_timestamps = true;
       chunk.append_timestamps.clear();
       for (const Record& record : chunk.records) chunk.append_timestamps.push_back(timestamps_.at(record.offset));
     }

@@ -43,6 +43,7 @@ enum class ScheduleKind {
 struct ScheduleOptions {
   ScheduleKind kind = ScheduleKind::kFaults;
   int node_count = 0;  // 0 draws one.
+  int64_t clock_error_ms = 0;
 };
 
 struct ScheduleResult {

@@ -76,6 +76,7 @@ void SimulatedCluster::StartNode(int machine_index) {
   Machine& machine = machines_[machine_index];
   if (machine.node != nullptr) return;
   SimulatedProcess& process = *processes_.emplace_back(std::make_unique<SimulatedProcess>(scheduler_));
+  process.ShiftWallClock(clock_error_ms_);
   const auto on_exit = [this, machine_index, &process,
                         is_old = machine.has_old_release](const std::optional<proto::Failure>& failure) {
     if (failure && is_old && HasNewVersion()) {

@@ -64,6 +64,7 @@ TopicOptions DrawTopicOptions(Scheduler& scheduler, const LogicalPlan& plan, int
     options.max_disorder_ms = 0;
   if (std::ranges::any_of(branches, [](const LogicalNode* node) { return IsStateful(*node); })) return options;
   options.keeps_input_order = branches.size() == 1;
+  options.has_timestamp_ranks = has_punctual_input;
   if (has_punctual_input) options.max_disorder_ms = 1000;
   return options;
 }

@@ -4,6 +4,7 @@
 
 #include "checkpoint/stored_message.h"
 #include "common/bytes.h"
+#include "runtime/input/input_clock.h"
 
 namespace lockstep {
 namespace {
@@ -77,7 +78,9 @@ std::optional<std::string> SimulatedPartitions::AppendRows(std::string_view segm
   for (ByteReader reader(segments); !reader.remaining().empty();) {
     const size_t index = reader.ReadVarint() % partitions_.size();
     const std::string_view bytes = reader.remaining();
-    const OrderKey key = ReadTopicRow(reader).order_key;
+    OrderKey key = ReadTopicRow(reader).order_key;
+    // Attempts can disagree on whether a timestamp is in the future, so the timestamps themselves are compared.
+    if (options_.has_timestamp_ranks && key.rank < 0) key.rank -= InputClock::kFutureRankOffset;
     staged_bytes_ += bytes.substr(0, bytes.size() - reader.remaining().size());
 
     Partition& partition = partitions_[index];

@@ -18,6 +18,7 @@ struct TopicOptions {
   bool is_keyed = false;  // By ExtractRowKey.
   // How far a row's rank may be below that of an earlier row of its partition.
   std::optional<int64_t> max_disorder_ms;
+  bool has_timestamp_ranks = false;
   bool keeps_input_order = false;  // The rows of one input partition must be in the order of their positions.
 };
 

@@ -124,6 +124,19 @@ bool AppendOrderBuffer::AdvanceClock(const PendingChunk& pending, bool awaits_su
   return true;
 }
 
+// Returns when the chunk's first record, which has its producer's `timestamp`, has reached the broker, as far as this
+// node has observed a delay.
+int64_t AppendOrderBuffer::EstimateArrivalTime(const DecodedChunk& chunk, int64_t timestamp) {
+  const ChunkArrival& arrival = chunk.arrival;
+  const WatermarkOptions& options = table_.watermark_options;
+  int64_t time = std::min(ShiftTimestamp(timestamp, clock_) + arrival.read_delay / std::chrono::milliseconds(1),
+                          arrival.wall_time_ms - arrival.read_delay_age / std::chrono::milliseconds(1));
+  // While other records keep the clock current, those of a slow producer need no override.
+  const int64_t producer_time = ShiftTimestamp(producer_clock_.RecordChunk(chunk, timestamp, options), clock_);
+  if (producer_time > clock_.time + options.max_append_delay_ms) time = std::max(time, producer_time);
+  return std::min(time, arrival.wall_time_ms);
+}
+
 // A record that became readable late takes effect late, because its partition held live Flink's watermark until then.
 // `timestamp` is that of the chunk's first record.
 void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int64_t timestamp) {
@@ -131,23 +144,19 @@ void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int6
   const ChunkArrival& arrival = chunk.arrival;
   const int64_t max_delay_ms = table_.watermark_options.max_append_delay_ms;
   const int64_t time = ShiftTimestamp(timestamp, clock_);
-  int64_t readable_time = std::min(time + arrival.read_delay / std::chrono::milliseconds(1),
-                                   arrival.wall_time_ms - arrival.read_delay_age / std::chrono::milliseconds(1));
-  // While other records keep the clock current, those of a slow producer need no override.
-  const int64_t producer_time =
-      ShiftTimestamp(producer_clock_.RecordChunk(chunk, timestamp, table_.watermark_options), clock_);
-  if (producer_time > clock_.time + max_delay_ms) readable_time = std::max(readable_time, producer_time);
+  // A node cannot tell its own lost connection from an outage. An append time already shows when the broker was up.
+  int64_t readable_time = chunk.has_producer_timestamps ? EstimateArrivalTime(chunk, timestamp) : kMinClock;
   // The time in the log is preferred, because a backfill finds it too.
-  if (chunk.readable_timestamp > time + max_delay_ms) readable_time = chunk.readable_timestamp;
-  readable_time = std::min(readable_time, arrival.wall_time_ms);
+  if (chunk.readable_timestamp > time + max_delay_ms)
+    readable_time = std::min(chunk.readable_timestamp, arrival.wall_time_ms + kMaxTimestampLeadMs);
   const int64_t step = table_.GetFirstStep(readable_time);
   if (readable_time <= time + max_delay_ms || step <= table_.GetFirstStep(std::max(time, clock_.time))) return;
   const int64_t offset = chunk.offsets.front();
   SetClock(table_.GetStartTime(step), offset);
   record_overrides_.push_back(
       {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = MakePosition(offset), .step = step});
-  min_readable_time_ =
-      arrival.time - std::chrono::milliseconds(std::min(arrival.wall_time_ms - readable_time, kMillisPerDay));
+  min_readable_time_ = arrival.time - std::chrono::milliseconds(
+                                          std::clamp<int64_t>(arrival.wall_time_ms - readable_time, 0, kMillisPerDay));
 }
 
 // Whether `step` is too early for the next record. A cut is the key of a row, whereas a checkpoint's position follows

@@ -90,6 +90,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
   void AssignOrderKeys(bool awaits_successors);
   bool AdvanceClock(const PendingChunk& pending, bool awaits_successors);
   std::optional<bool> ShouldIgnoreTimestamp(const PendingChunk& pending, bool awaits_successors);
+  int64_t EstimateArrivalTime(const DecodedChunk& chunk, int64_t timestamp);
   void RaiseClockToReadableTime(const DecodedChunk& chunk, int64_t timestamp);
   bool PrecedesMinKey(const PendingChunk& pending, int64_t step) const;
   void RaiseClockToMinKey(const PendingChunk& pending);

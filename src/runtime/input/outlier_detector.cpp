@@ -51,7 +51,7 @@ bool OutlierDetector::ResolveWithoutSuccessors(const OutlierCandidate& candidate
     return ExceedsBy(candidate.proposed_watermark, time, table_.watermark_options.outlier_threshold_ms);
   };
   const ProposedWatermark& proposed = table_.proposed;
-  const int64_t wall_time_ms = (scheduler_.GetTime() + table_.median_clock_offset) / std::chrono::milliseconds(1);
+  const int64_t wall_time_ms = table_.GetWallTimeMs(scheduler_.GetTime());
   const bool is_contradicted = is_ahead_of(lookahead_->last_row().event_time);
   const bool is_supported =
       (lookahead_->last_row_number() - candidate.row_number >= kSupportingRowCount && !is_ahead_of(wall_time_ms)) ||

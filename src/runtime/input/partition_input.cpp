@@ -34,14 +34,17 @@ std::vector<WatermarkOverride> SelectReplayedOverrides(const TableScanState& tab
 }  // namespace
 
 PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const PartitionStart& start,
-                               TaskScheduler& scheduler, Environment& environment, Task on_change)
+                               TaskScheduler& scheduler, Task on_change)
     : table_(table),
       info_(std::move(info)),
-      start_{start.state.resume_token, GetOffset(start.state.position), start.state.leader_epoch,
-             table.watermark_options.idle_timeout_ms != 0, start.state.append && !table.is_bounded},
+      start_{start.state.resume_token,
+             GetOffset(start.state.position),
+             start.state.leader_epoch,
+             table.watermark_options.idle_timeout_ms != 0,
+             start.state.append && !table.is_bounded,
+             start.state.append && table.makes_timing_decisions},
       replayed_overrides_(SelectReplayedOverrides(table, start.state)),
       scheduler_(scheduler),
-      environment_(environment),
       on_change_(std::move(on_change)),
       last_status_(start.state.is_finished ? ReadStatus::kFinished : ReadStatus::kPending),
       idleness_timer_(table.watermark_options, start.state.silence_ms, scheduler.GetTime()),
@@ -120,36 +123,41 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
   is_readable_ = has_reader_signal_ = false;
   is_reader_busy_ = true;
   ++running_read_count_;
-  scheduler_.Schedule(priority, [this, max_bytes, sequence = next_read_sequence_++](int worker_index) -> Task {
-    if (!reader_) {
-      reader_ = OpenReader(start_, [this] {
-        has_reader_signal_ = true;
-        RefreshStatus();
+  scheduler_.Schedule(
+      priority,
+      [this, max_bytes, sequence = next_read_sequence_++,
+       clock_offset = table_.median_clock_offset](int worker_index) -> Task {
+        if (!reader_) {
+          reader_ = OpenReader(start_, [this] {
+            has_reader_signal_ = true;
+            RefreshStatus();
+          });
+        }
+        const Duration start_time = scheduler_.GetTime();
+        reader_->SetWallTime((start_time + clock_offset) / std::chrono::milliseconds(1));
+        const auto result = std::make_shared<ReadResult>(reader_->Read(max_bytes));
+        const std::unique_ptr<RecordChunk> chunk = std::move(result->chunk);
+        if (result->status == ReadStatus::kFinished) reader_.reset();
+        // Another worker may read on while this one decodes, so that one busy partition can use every thread.
+        scheduler_.PostEvent(
+            [this, result, has_records = chunk && !chunk->records.empty()] { FinishRead(*result, has_records); });
+        CompletedRead read{.unread_record_count = result->unread_record_count,
+                           .is_at_readable_end = result->status == ReadStatus::kPending && result->is_at_readable_end,
+                           .status = result->status,
+                           .unreadable_time = start_time - result->readable_age};
+        if (result->min_readable_age != Duration{})
+          read.readable_time = scheduler_.GetTime() - result->min_readable_age;
+        if (result->status == ReadStatus::kCaughtUp) read.caught_up_time = start_time - result->caught_up_age;
+        // The records of an open transaction will take effect after it, so steps and advances need not wait for them.
+        if (result->status == ReadStatus::kPending && result->open_transaction_age) {
+          read.caught_up_time = start_time - *result->open_transaction_age;
+        }
+        if (chunk) read.chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*chunk, worker_index));
+        if (read.chunk && watermark_buffer_)
+          WatermarkOrderBuffer::PrepareChunk(*read.chunk, table_.watermark_options.outlier_threshold_ms);
+        if (read.chunk && timestamp_buffer_) TimestampOrderBuffer::PrepareChunk(*chunk, *read.chunk);
+        return [this, sequence, read = std::move(read)] { FinishDecoding(sequence, read); };
       });
-    }
-    const Duration start_time = scheduler_.GetTime();
-    const auto result = std::make_shared<ReadResult>(reader_->Read(max_bytes));
-    const std::unique_ptr<RecordChunk> chunk = std::move(result->chunk);
-    if (result->status == ReadStatus::kFinished) reader_.reset();
-    // Another worker may read on while this one decodes, so that one busy partition can use every thread.
-    scheduler_.PostEvent(
-        [this, result, has_records = chunk && !chunk->records.empty()] { FinishRead(*result, has_records); });
-    CompletedRead read{.unread_record_count = result->unread_record_count,
-                       .is_at_readable_end = result->status == ReadStatus::kPending && result->is_at_readable_end,
-                       .status = result->status,
-                       .unreadable_time = start_time - result->readable_age};
-    if (result->min_readable_age != Duration{}) read.readable_time = scheduler_.GetTime() - result->min_readable_age;
-    if (result->status == ReadStatus::kCaughtUp) read.caught_up_time = start_time - result->caught_up_age;
-    // The records of an open transaction will take effect after it, so steps and advances need not wait for them.
-    if (result->status == ReadStatus::kPending && result->open_transaction_age) {
-      read.caught_up_time = start_time - *result->open_transaction_age;
-    }
-    if (chunk) read.chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*chunk, worker_index));
-    if (read.chunk && watermark_buffer_)
-      WatermarkOrderBuffer::PrepareChunk(*read.chunk, table_.watermark_options.outlier_threshold_ms);
-    if (read.chunk && timestamp_buffer_) TimestampOrderBuffer::PrepareChunk(*chunk, *read.chunk);
-    return [this, sequence, read = std::move(read)] { FinishDecoding(sequence, read); };
-  });
 }
 
 void PartitionInput::FinishRead(const ReadResult& result, bool has_records) {
@@ -203,16 +211,12 @@ void PartitionInput::AppendChunk(CompletedRead& read) {
   const int64_t end_offset = chunk_end_offset + std::max<int64_t>(unread_record_count, 0);
   if (!first_end_offset_) first_end_offset_ = caught_up_time_ ? -1 : end_offset;
   end_offsets_.RecordEndOffset(end_offset, now);
-  // The median corrects a slow local clock, and the local clock corrects a median that a delayed plan has carried.
-  const int64_t median_time_ms = (now + table_.median_clock_offset) / std::chrono::milliseconds(1);
-  chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms),
+  chunk->arrival = {now, table_.GetWallTimeMs(now),
                     std::min(end_offsets_.FindReadableTime(chunk_end_offset).value(), read.readable_time),
                     !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge,
                     chunk_end_offset <= *first_end_offset_};
   chunk->arrival.caught_up_time = caught_up_time_;
-  const auto first_offset = chunk->offsets.empty() ? std::nullopt : std::optional(chunk->offsets.front());
-  const ReadDelay delay = read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count,
-                                                        now - read.unreadable_time, now);
+  const ReadDelay delay = read_delay_timer_.RecordChunk(!chunk->offsets.empty(), now - read.unreadable_time, now);
   chunk->arrival.read_delay = delay.end_time - delay.start_time;
   chunk->arrival.read_delay_age = now - delay.end_time;
   if (backlog_detector_) backlog_detector_->CheckChunk(*chunk, info_.name, table_);
@@ -319,7 +323,8 @@ void PartitionInput::FollowTableClock(Duration now) {
 
 // The cut stands still while no row waits, so that a job without input has few epochs.
 void PartitionInput::FollowOtherPartitions(const PipelinePlan& plan, Duration now) {
-  if (plan.has_buffered_rows && caught_up_time_ && timestamp_buffer_->AdvanceFrontier(*caught_up_time_)) NotifyChange();
+  if (plan.has_buffered_rows && caught_up_time_ && timestamp_buffer_->AdvanceFrontier(*caught_up_time_, now))
+    NotifyChange();
   if (plan.has_buffered_rows || timestamp_buffer_->clock() < plan.max_clock) RefreshStatusIfDue(now);
 }
 

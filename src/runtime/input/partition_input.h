@@ -24,7 +24,7 @@ class PartitionInput {
   // `on_change` runs after a task or the connector has changed what the methods return.
   // The order is append order if `start.state` has `append`.
   PartitionInput(TableScanState& table, PartitionInfo info, const PartitionStart& start, TaskScheduler& scheduler,
-                 Environment& environment, Task on_change);
+                 Task on_change);
 
   const TableScanState& table() const { return table_; }
   const PartitionBuffer& buffer() const { return *buffer_; }
@@ -114,7 +114,6 @@ class PartitionInput {
   const std::vector<WatermarkOverride> replayed_overrides_;
   std::unique_ptr<PartitionStart> pending_start_;  // Until its overrides have taken effect.
   TaskScheduler& scheduler_;
-  Environment& environment_;
   const Task on_change_;
 
   std::unique_ptr<AppendOrderBuffer> append_buffer_;

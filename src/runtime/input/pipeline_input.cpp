@@ -55,7 +55,8 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
       is_append_order_(is_canonical_order_ && graph.plan().pipelines[pipeline_index].is_append_order),
       oldest_clock_age_(GetOldestClockAge(graph.plan(), graph.plan().pipelines[pipeline_index].group_id)),
       limits_(limits),
-      scheduler_(scheduler) {
+      scheduler_(scheduler),
+      environment_(environment) {
   std::map<int, int> sources_by_table;
   for (const int source_index : graph.source_indexes()) {
     const SourceStep& step = graph.GetStep<SourceStep>(source_index);
@@ -63,7 +64,7 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
       sources_by_table[step.table->table_index] = source_index;
   }
   for (const auto& [table_index, source_index] : sources_by_table) {
-    AddTable(graph, source_index, assignment, node_index, restored_partitions, environment);
+    AddTable(graph, source_index, assignment, node_index, restored_partitions);
   }
   sample_stride_ = ChooseSampleStride();
   for (size_t index = 0; index < entries_.size(); ++index) {
@@ -74,7 +75,7 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
 }
 
 void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const Assignment& assignment, int node_index,
-                             const std::vector<PartitionState>& restored_partitions, Environment& environment) {
+                             const std::vector<PartitionState>& restored_partitions) {
   SourceStep step = graph.GetStep<SourceStep>(source_index);
   if (!is_canonical_order_) step.watermark = nullptr;
   const int table_index = step.table->table_index;
@@ -142,7 +143,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
     if (partition.node_index != node_index) continue;
     const size_t index = entries_.size();
     Entry& entry = entries_.emplace_back();
-    entry.input = std::make_unique<PartitionInput>(table, partition.info, start, scheduler_, environment,
+    entry.input = std::make_unique<PartitionInput>(table, partition.info, start, scheduler_,
                                                    [this, index] { UpdateEntry(index); });
   }
 }
@@ -248,8 +249,8 @@ void PipelineInput::RenewProposalQuota() {
 }
 
 void PipelineInput::StartReads(uint64_t priority) {
-  // Timestamps are compared with the nodes' median time, which the first plan brings.
-  if ((is_append_order_ || is_timestamp_order_) && !has_applied_plan_) return;
+  // Timestamps are compared with the nodes' median time, which the plans bring.
+  if ((is_append_order_ || is_timestamp_order_) && !median_clock_.is_known()) return;
   while (!read_queue_.empty() && running_read_count_ < kReadsPerThread * limits_.parallelism) {
     size_t index = read_queue_.begin()->second;
     if (IsFarAhead(entries_[index])) return;
@@ -393,11 +394,12 @@ size_t PipelineInput::ChooseSampleStride() const {
 }
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
-  has_applied_plan_ = true;
+  median_clock_.RecordPlan(scheduler_.GetTime(), plan.median_wall_time_ms, environment_.GetWallTimeMs());
   last_report_.reset();
   for (TableScanState& table : tables_) {
-    table.median_clock_offset = std::chrono::milliseconds(plan.median_wall_time_ms) - scheduler_.GetTime();
-    table.max_median_clock_offset = std::max(table.max_median_clock_offset, table.median_clock_offset);
+    table.median_clock_offset = median_clock_.GetOffset();
+    table.input_clock.RecordPlan(scheduler_.GetTime(), plan.median_wall_time_ms,
+                                 plan.pipelines[pipeline_index_].max_clock);
   }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const Duration now = scheduler_.GetTime();

@@ -9,6 +9,7 @@
 #include "runtime/epoch_messages.h"
 #include "runtime/execution/dataflow_graph.h"
 #include "runtime/input/key_samples.h"
+#include "runtime/input/median_clock.h"
 #include "runtime/input/partition_input.h"
 
 namespace lockstep {
@@ -81,7 +82,7 @@ class PipelineInput {
   };
 
   void AddTable(const DataflowGraph& graph, int source_index, const Assignment& assignment, int node_index,
-                const std::vector<PartitionState>& restored_partitions, Environment& environment);
+                const std::vector<PartitionState>& restored_partitions);
   void UpdateEntry(size_t index);
   OrderKey GetFrontier() const;
   size_t GetBatchSize() const;
@@ -110,11 +111,12 @@ class PipelineInput {
   const Duration oldest_clock_age_;
   Limits limits_;
   TaskScheduler& scheduler_;
+  Environment& environment_;
   std::deque<TableScanState> tables_;
   std::vector<Entry> entries_;  // By partition id.
   size_t read_size_ = 0;
   size_t first_entry_index_ = 0;  // Of the next epoch that cannot take every partition's rows.
-  bool has_applied_plan_ = false;
+  MedianClock median_clock_;
 
   absl::btree_set<std::pair<OrderKey, size_t>> frontiers_;
   // Only in watermark order: the frontiers once idle partitions and deferred values have followed the other partitions.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "connectors/source.h"
 
@@ -13,32 +12,21 @@ struct ReadDelay {
   Duration end_time{};
 };
 
-// Measures how long an open transaction or an outage has kept the next record of a live partition unreadable. A backlog
+// Measures how long an outage has kept the next record of a live partition unreadable. A backlog
 // has no such delay, and nor has a node that was itself paused. Not thread-safe.
 class ReadDelayTimer {
  public:
-  // Call these two in the order of the reads. Counts are ReadResult::unread_record_count. The second returns the delay
-  // of the record at `first_offset`, which is empty if the chunk has no record. An outage ends `readable_age` before
+  // Call these two in the order of the reads. The second returns the delay
+  // of the chunk's first record, which is empty if it has none. An outage ends `readable_age` before
   // `now`, so that the time which this node took to find the new leader and to read does not count.
   void RecordEmptyRead(ReadStatus status, bool is_at_readable_end, int64_t unread_record_count, Duration now);
-  ReadDelay RecordChunk(std::optional<int64_t> first_offset, int64_t next_offset, int64_t unread_record_count,
-                        Duration readable_age, Duration now);
+  ReadDelay RecordChunk(bool has_records, Duration readable_age, Duration now);
 
   // Call it regularly while the result of the last read still holds.
   void RecordWait(Duration now);
 
  private:
-  struct EndOffset {
-    int64_t offset = 0;
-    Duration time{};  // When the log was first seen to reach `offset`.
-  };
-
-  void RecordEndOffset(int64_t unread_record_count, Duration now);
   void FinishWait(Duration now);
-
-  std::optional<int64_t> next_offset_;
-  std::vector<EndOffset> end_offsets_;        // Ascending, and above `next_offset_`.
-  std::optional<Duration> transaction_time_;  // Set if a read since the last record has stopped at an open transaction.
 
   std::optional<Duration> wait_start_time_;  // Since then, the partition has had neither a record nor a confirmation.
   Duration last_wait_time_{};

@@ -22,7 +22,7 @@ struct RecordSegment {
 // When a chunk reached its buffer.
 struct ChunkArrival {
   Duration time{};
-  int64_t wall_time_ms = 0;
+  int64_t wall_time_ms = 0;                // By the nodes' median clock.
   Duration readable_time{};                // By then, all its records were in the log.
   bool is_backlog = false;                 // The partition has not been caught up recently.
   bool precedes_first_read = false;        // Its records were in the log when this attempt first read the partition.

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "runtime/input/clock_history.h"
+#include "runtime/input/input_clock.h"
 #include "runtime/input/table_decoder.h"
 #include "types/calendar.h"
 #include "types/override_groups.h"
@@ -46,9 +47,9 @@ struct TableScanState {
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
 
   bool is_timestamp_order = false;  // See TimestampOrderBuffer.
-  // The greatest `median_clock_offset` so far, so that no row waits for a clock that was set back.
-  Duration max_median_clock_offset = Duration::min();
+  InputClock input_clock;           // Only in timestamp order.
 
+  int64_t GetWallTimeMs(Duration time) const { return (time + median_clock_offset) / std::chrono::milliseconds(1); }
   int64_t GetFirstStep(int64_t clock) const { return MakeStep(FloorDivide(clock, watermark_options.tick_interval_ms)); }
   int64_t GetStartTime(int64_t step) const { return GetTick(step) * watermark_options.tick_interval_ms; }
 };

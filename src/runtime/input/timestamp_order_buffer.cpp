@@ -4,12 +4,6 @@
 #include <ranges>
 
 namespace lockstep {
-namespace {
-
-// A row waits until the other partitions reach its timestamp, so one that is further ahead of the wall time is ignored.
-constexpr int64_t kMaxTimestampLeadMs = 1000;
-
-}  // namespace
 
 TimestampOrderBuffer::TimestampOrderBuffer(PartitionState state, const TableScanState& table)
     : PartitionBuffer(std::move(state)),
@@ -32,27 +26,23 @@ void TimestampOrderBuffer::PrepareChunk(const RecordChunk& records, DecodedChunk
 }
 
 void TimestampOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) {
-  if (chunk->arrival.caught_up_time) AdvanceFrontier(*chunk->arrival.caught_up_time);
-  const int64_t wall_time_ms = ConvertToWallTimeMs(chunk->arrival.time);
+  const Duration now = chunk->arrival.time;
+  if (chunk->arrival.caught_up_time) AdvanceFrontier(*chunk->arrival.caught_up_time, now);
   for (int64_t& rank : std::span(chunk->row_watermarks, chunk->rows.row_count)) {
-    const bool is_valid = rank != kNoAppendTimestamp && rank <= wall_time_ms + kMaxTimestampLeadMs;
-    rank = clock_ = std::max(clock_, is_valid ? rank : min_cut_rank_);
+    rank = table_.input_clock.ConvertToRank(rank, now);
+    rank = clock_ = std::max({clock_, rank, rank < 0 ? min_cut_rank_ : kMinClock});
   }
   next_position_ = std::max(next_position_, chunk->end_position);
   chunks_.push_back({std::move(chunk), first_row, min_cut_rank_});
   ordered_row_count_ = row_count_;
   // Partitions whose timestamps do not move their frontiers take turns.
-  if (clock_ <= min_cut_rank_ && min_cut_rank_ < wall_time_ms) ++min_cut_rank_;
+  if (clock_ <= min_cut_rank_ && min_cut_rank_ < table_.input_clock.GetTimeMs(now)) ++min_cut_rank_;
 }
 
-bool TimestampOrderBuffer::AdvanceFrontier(Duration caught_up_time) {
+bool TimestampOrderBuffer::AdvanceFrontier(Duration caught_up_time, Duration now) {
   const int64_t old_time = GetOrderTime();
-  min_cut_rank_ = std::max(min_cut_rank_, ConvertToWallTimeMs(caught_up_time));
+  min_cut_rank_ = std::max(min_cut_rank_, table_.input_clock.ComputeFrontier(caught_up_time, now));
   return GetOrderTime() != old_time;
-}
-
-int64_t TimestampOrderBuffer::ConvertToWallTimeMs(Duration time) const {
-  return (time + table_.max_median_clock_offset) / std::chrono::milliseconds(1);
 }
 
 bool TimestampOrderBuffer::NeedsCut() const {

@@ -22,7 +22,7 @@ class TimestampOrderBuffer final : public PartitionBuffer {
   static void PrepareChunk(const RecordChunk& records, DecodedChunk& chunk);
 
   // Records that nothing was unread at the monotonic time `caught_up_time`. Returns whether the frontier has moved.
-  bool AdvanceFrontier(Duration caught_up_time);
+  bool AdvanceFrontier(Duration caught_up_time, Duration now);
 
   int64_t clock() const { return clock_; }
 
@@ -48,7 +48,6 @@ class TimestampOrderBuffer final : public PartitionBuffer {
 
   void AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) override;
   OrderKey GetKey(const BufferedChunk& buffered, size_t row) const;
-  int64_t ConvertToWallTimeMs(Duration time) const;
 
   const TableScanState& table_;
   std::vector<BufferedChunk> chunks_;

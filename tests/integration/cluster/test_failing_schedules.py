@@ -16,6 +16,6 @@ def test_cluster_version_waits_for_a_rejoining_node():
     run_schedule(9148246, "--kind=upgrade")
 
 
-@mark_known_bug(475, is_deterministic=False)
-def test_output_keeps_its_order_when_one_of_two_clocks_is_ahead():
-    run_schedule(66, "tests/simulation/stateless_copy")
+@mark_known_bug(476, is_deterministic=False)
+def test_output_keeps_its_order_when_all_clocks_are_seconds_behind():
+    run_schedule(3, "--clock-error-ms=-5000", "tests/simulation/stateless_copy")

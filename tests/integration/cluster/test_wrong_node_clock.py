@@ -17,6 +17,7 @@ from server_process import wait_until
 from shifted_clocks import CLOCK_SOURCE, HOUR_SECONDS, YEAR_SECONDS
 from successor_jobs import AUTHORIZER_SETTINGS, run_kafka_tool
 from tool_requirements import require_program
+from ttl_clock_jobs import write_deduplication_job
 
 pytestmark = pytest.mark.xdist_group("wrong_node_clock")
 
@@ -52,6 +53,28 @@ def test_node_with_a_wrong_clock_keeps_the_audit_trail(kafka, driver, tmp_path):
         wait_for_nodes(tmp_path, 1)
         wait_for_checkpoints(tmp_path, "job", 20)
     assert count_listed_late_records(tmp_path) == late_count
+
+
+def test_one_fast_clock_of_three_expires_no_state(kafka, driver, tmp_path):
+    """A timestamp in the future is replaced by the present, which the fast node must not take from its own clock."""
+    partition_count = 6
+    topic = create_topic(driver, partition_count)
+    write_deduplication_job(tmp_path, get_table_options(kafka, topic), "10 min")
+    messages = make_messages(range(partition_count), partition_count)
+    future_ms = round((time.time() + 0.75 * HOUR_SECONDS) * 1000)
+    future_messages = [Message(message.value, message.partition, timestamp=future_ms) for message in messages]
+    with start_node(tmp_path), start_node(tmp_path), start_node_with_clock_offset(tmp_path, HOUR_SECONDS // 2):
+        wait_for_nodes(tmp_path, 3)
+        submit_job(tmp_path, "job.sql")
+        for round_count, round_messages in enumerate([messages, future_messages, messages], 1):
+            driver.produce(topic, round_messages)
+            event_count = round_count * partition_count
+            wait_until(lambda count=event_count: get_status(tmp_path, "job").get("input_events") == count, "the input")
+            wait_for_checkpoints(
+                tmp_path, "job", 20
+            )  # They take at least 2 s, in which the quiet partitions are raised.
+        run_lockstep(tmp_path, "stop", "job")
+    assert read_file_ids(tmp_path) == list(range(partition_count))
 
 
 def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink(kafka, driver, tmp_path):

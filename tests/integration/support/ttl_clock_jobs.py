@@ -14,7 +14,7 @@ from pathlib import Path
 from event_jobs import ObservedJob, write_partitions
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
-from kafka_jobs import FILE_SINK, format_options
+from kafka_jobs import FILE_SINK, format_options, write_job
 from lockstep_command import read_committed_rows
 from recorded_savepoints import BROKER_SETTINGS, SAVEPOINT_DIRECTORY, SERVERS_VARIABLE, START_MS, get_kafka_table
 
@@ -45,6 +45,14 @@ def write_ttl_job(directory, topics, queries, campaign_columns=TIMED_COLUMNS):
     lines += [f"INSERT INTO {name} {query}" for name, query in queries.items()]
     directory.mkdir(exist_ok=True)
     (directory / "job.sql").write_text(";\n".join(lines) + ";\n")
+
+
+def write_deduplication_job(directory, source, ttl):
+    """Writes the first record of each id to the sink `results`."""
+    ranked_rows = "SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY PROCTIME()) AS row_num FROM events"
+    write_job(directory, source, query=f"SELECT id FROM ({ranked_rows}) WHERE row_num = 1")
+    path = directory / "job.sql"
+    path.write_text(f"SET 'table.exec.state.ttl' = '{ttl}';\n{path.read_text()}")
 
 
 def write_campaigns(directory, event_times_ms):

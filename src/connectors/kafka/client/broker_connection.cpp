@@ -90,14 +90,14 @@ SaslOptions ConnectionContext::GetSaslCredentials(const BrokerAddress& address) 
 void ConnectionContext::RecordCallStart(const BrokerAddress& address) {
   const std::scoped_lock lock(mutex_);
   BrokerActivity& activity = activities_[address];
-  ++activity.running_call_count;
+  if (activity.running_call_count++ == 0) activity.last_call_start = Clock::now();
   if (!activity.silence_start) activity.silence_start = Clock::now();
 }
 
 void ConnectionContext::RecordCallEnd(const BrokerAddress& address, bool has_response) {
-  has_response ? outages_.RecordResponse(address) : outages_.RecordFailure(address);
   const std::scoped_lock lock(mutex_);
   BrokerActivity& activity = activities_[address];
+  has_response ? outages_.RecordResponse(address) : outages_.RecordFailure(address, activity.last_call_start);
   --activity.running_call_count;
   activity.last_call_end = Clock::now();
   activity.has_ever_responded |= has_response;
@@ -165,7 +165,10 @@ std::vector<FetchedPartition> BrokerConnection::FetchPartitions(std::span<const 
   std::vector<FetchedPartition> response;
   CallNegotiated(kFetchApi, [&](const KafkaApi& api) {
     Exchange(api, WriteFetchRequest(partitions, reads_committed, api.version, max_response_bytes),
-             [&](WireReader& reader) { response = ReadFetchResponse(reader, partitions, api.version); });
+             [&](WireReader& reader) {
+               RecordThrottleTime(reader.ReadInt32());
+               response = ReadFetchResponse(reader, partitions, api.version);
+             });
   });
   if (GetVersion(kFetchApi) < kFirstFetchVersionWithTopicIds) ConfirmTopicIds(partitions, response);
   return response;

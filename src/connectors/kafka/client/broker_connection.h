@@ -49,6 +49,7 @@ class ConnectionContext final : public ServerMonitor {
   struct BrokerActivity {
     bool has_ever_responded = false;
     int running_call_count = 0;
+    std::chrono::steady_clock::time_point last_call_start;  // Since then, a call has always been running.
     std::chrono::steady_clock::time_point last_call_end;
     std::optional<std::chrono::steady_clock::time_point> silence_start;  // Of the first call since the last response.
   };
@@ -89,6 +90,13 @@ class BrokerConnection {
   std::vector<FetchedPartition> FetchPartitions(std::span<const PartitionFetch> partitions, bool reads_committed,
                                                 size_t max_response_bytes = kMaxFetchResponseBytes);
 
+  // A broker that enforces a quota reads no request of this connection before throttle_end_time().
+  void RecordThrottleTime(int32_t throttle_time_ms) {
+    if (throttle_time_ms > 0)
+      throttle_end_time_ = std::chrono::steady_clock::now() + std::chrono::milliseconds(throttle_time_ms);
+  }
+  std::chrono::steady_clock::time_point throttle_end_time() const { return throttle_end_time_; }
+
   // Opens a new session. Throws as Call does.
   void Connect();
 
@@ -112,6 +120,7 @@ class BrokerConnection {
   const bool is_monitored_;
   std::unique_ptr<BrokerSession> session_;
   uint32_t correlation_id_ = 0;
+  std::chrono::steady_clock::time_point throttle_end_time_;
 };
 
 }  // namespace lockstep

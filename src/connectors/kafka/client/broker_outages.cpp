@@ -12,16 +12,16 @@ using Clock = std::chrono::steady_clock;
 
 // The end of an attempt, or a pause of this process, fails each running call only once.
 constexpr int kMinFailureCount = 3;
-// Without a response since, an outage may have begun as long before its first failure as producers retry.
-constexpr std::chrono::milliseconds kMaxUnobservedDuration{WatermarkOptions{}.producer_retry_timeout_ms};
 
 }  // namespace
 
-void BrokerOutages::RecordFailure(const BrokerAddress& address) {
+void BrokerOutages::RecordFailure(const BrokerAddress& address, TimePoint start_time) {
   const std::scoped_lock lock(mutex_);
   History& history = histories_[address];
   history.last_failure_time = Clock::now();
-  if (history.failure_count++ == 0) history.first_failure_time = history.last_failure_time;
+  if (history.failure_count++ != 0) return;
+  history.first_call_time = std::max(start_time, history.response_time);
+  history.first_failure_time = history.last_failure_time;
 }
 
 void BrokerOutages::RecordResponse(const BrokerAddress& address) {
@@ -35,21 +35,23 @@ void BrokerOutages::RecordResponse(const BrokerAddress& address) {
   }
   // An outage before producers have retried continues the previous one.
   if (!history.outage_start || history.first_failure_time > history.retry_deadline) {
-    history.outage_start = std::max(previous_time, history.first_failure_time - kMaxUnobservedDuration);
+    // A time in which this process made no call is no evidence of an outage.
+    history.outage_start =
+        previous_time >= history.first_call_time - kMinOutageDuration ? previous_time : history.first_call_time;
   }
   history.outage_end = now;
   history.retry_deadline =
       std::max(history.retry_deadline, now + kRetryDelayFactor * (now - history.first_failure_time));
 }
 
-std::optional<BrokerOutage> BrokerOutages::FindLastOutage(const BrokerAddress& address) const {
+std::optional<BrokerOutage> BrokerOutages::FindLastOutage(const BrokerAddress& address, int64_t wall_time_ms) const {
   const std::scoped_lock lock(mutex_);
   const auto found = histories_.find(address);
   if (found == histories_.end() || !found->second.outage_start) return std::nullopt;
   const History& history = found->second;
   const TimePoint now = Clock::now();
-  const auto convert_to_wall_time = [&, wall_time = std::chrono::system_clock::now()](TimePoint time) {
-    return (wall_time - (now - time)).time_since_epoch() / std::chrono::milliseconds(1);
+  const auto convert_to_wall_time = [&](TimePoint time) {
+    return wall_time_ms - (now - time) / std::chrono::milliseconds(1);
   };
   return BrokerOutage{convert_to_wall_time(*history.outage_start), convert_to_wall_time(history.outage_end),
                       convert_to_wall_time(std::min(now, history.retry_deadline))};

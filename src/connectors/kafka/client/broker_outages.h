@@ -20,17 +20,20 @@ struct BrokerOutage {
 // restarts. Thread-safe.
 class BrokerOutages {
  public:
-  void RecordFailure(const BrokerAddress& address);
-  void RecordResponse(const BrokerAddress& address);
-
-  std::optional<BrokerOutage> FindLastOutage(const BrokerAddress& address) const;
-
- private:
   using TimePoint = std::chrono::steady_clock::time_point;
 
+  // Calls have been running since `start_time`.
+  void RecordFailure(const BrokerAddress& address, TimePoint start_time);
+  void RecordResponse(const BrokerAddress& address);
+
+  // `wall_time_ms` is the present.
+  std::optional<BrokerOutage> FindLastOutage(const BrokerAddress& address, int64_t wall_time_ms) const;
+
+ private:
   struct History {
     TimePoint response_time = TimePoint::min();
-    int failure_count = 0;  // Since `response_time`.
+    int failure_count = 0;      // Since `response_time`.
+    TimePoint first_call_time;  // The start of the first call that has failed.
     TimePoint first_failure_time;
     TimePoint last_failure_time;
     std::optional<TimePoint> outage_start;

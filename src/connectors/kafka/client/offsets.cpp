@@ -14,7 +14,6 @@ constexpr KafkaApi kListLocalOffsetsApi{kListOffsetsApi.name, kListOffsetsApi.ke
 // Reads an array of topics, each with an array of partitions.
 void ReadPartitionOffsets(WireReader& response, OffsetMap& offsets,
                           const std::function<int64_t(int32_t partition)>& read_offset) {
-  response.ReadInt32();  // Throttle time.
   response.ReadStructs([&] {
     response.ReadString();
     response.ReadStructs([&] {
@@ -47,6 +46,7 @@ void RequestOffsets(BrokerConnection& leader, int32_t replica_id, const std::str
   }
   request.EndStruct().EndStruct();
   leader.Call(api, request, [&](WireReader& response) {
+    leader.RecordThrottleTime(response.ReadInt32());
     ReadPartitionOffsets(response, offsets, [&](int32_t /*partition*/) {
       check_error(KafkaError{response.ReadInt16()});
       response.ReadInt64();  // Timestamp.

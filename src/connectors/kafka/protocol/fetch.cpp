@@ -80,7 +80,6 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
 
 std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, std::span<const PartitionFetch> partitions,
                                                 int16_t version) {
-  reader.ReadInt32();  // Throttle time. The broker enforces it by not reading the next request.
   CheckKafkaError(KafkaError{reader.ReadInt16()}, "a fetch");
   reader.ReadInt32();  // Session id.
   std::vector<FetchedPartition> response;

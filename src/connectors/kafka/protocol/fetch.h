@@ -63,7 +63,7 @@ inline constexpr size_t kMaxFetchResponseBytes = 16 << 20;
 WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version,
                              size_t max_response_bytes = kMaxFetchResponseBytes);
 
-// `partitions` and `version` are those of the request.
+// Reads what follows the throttle time. `partitions` and `version` are those of the request.
 std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, std::span<const PartitionFetch> partitions,
                                                 int16_t version);
 

@@ -25,7 +25,6 @@ void BatchCursor::Append(FetchedPartition fetched) {
   if (fetched.GetBatchByteCount() == 0) return;
   std::ranges::sort(fetched.aborted_transactions, std::greater(), &AbortedTransaction::first_offset);
   buffered_byte_count_ += fetched.GetBatchByteCount();
-  if (options_.reads_committed) markers_.AddMarkers(fetched.batches);
   fetches_.push_back(std::move(fetched));
 }
 
@@ -43,10 +42,14 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_
     const RecordBatch batch = LoadBatch();
     // The resume token has room for one epoch.
     if (chunk_size > 0 && batch.leader_epoch() != position_.previous_epoch) break;
-    if (const int64_t readable_time = FindReadableTime(batch); readable_time > readable_timestamp_) {
+    const int64_t transaction_end_ms = std::max(position_.transaction_end_ms, FindTransactionEnd(batch));
+    if (const int64_t readable_time = std::max(transaction_end_ms, FindOutageEnd(batch));
+        readable_time > readable_timestamp_) {
       if (!chunk->records.empty()) break;
       readable_timestamp_ = readable_time;
     }
+    position_.transaction_end_ms = transaction_end_ms;
+    transaction_ends_.erase(transaction_ends_.begin(), transaction_ends_.upper_bound(batch.base_offset()));
     std::string parts;
     try {
       const std::optional<std::string_view> content = ReadContent(batch, max_bytes - chunk_size, *chunk);
@@ -64,11 +67,10 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_
       ReplaceBatch(batch.size(), parts);
       continue;
     }
-    position_ = {std::max(position_.offset, std::min(batch.next_offset(), partition_->stop_offset)),
-                 batch.leader_epoch()};
+    position_.offset = std::max(position_.offset, std::min(batch.next_offset(), partition_->stop_offset));
+    position_.previous_epoch = batch.leader_epoch();
     const bool has_later_part = fetches_.front().is_split_batch && fetches_.front().GetBatchByteCount() > batch.size();
     position_.is_batch_end = position_.offset == batch.next_offset() && !has_later_part;
-    markers_.RemoveMarker(batch);
     RemoveBatch(batch.size());
   } while (!fetches_.empty() && chunk_size < max_bytes && !IsFinished() && !chunk->skipped_range);
   records_per_byte_ = static_cast<double>(chunk->records.size()) / static_cast<double>(chunk_size);
@@ -80,7 +82,8 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_
 
 std::unique_ptr<KafkaChunk> BatchCursor::SkipOffsets(int64_t end_offset, std::string reason) {
   LOCKSTEP_CHECK(fetches_.empty(), "{} bytes precede the skipped offsets", buffered_byte_count_);
-  const LogPosition begin = std::exchange(position_, {std::min(end_offset, partition_->stop_offset)});
+  const LogPosition begin = position_;
+  position_ = {.offset = std::min(end_offset, partition_->stop_offset), .transaction_end_ms = begin.transaction_end_ms};
   auto chunk = std::make_unique<KafkaChunk>();
   chunk->partition = partition_;
   chunk->next_offset = position_.offset;
@@ -165,11 +168,17 @@ void BatchCursor::ReplaceBatch(size_t size, std::string_view parts) {
   fetches_.push_front(std::move(fetched));
 }
 
-int64_t BatchCursor::FindReadableTime(const RecordBatch& batch) const {
-  const bool was_sent_in_outage = leader_outage_ && batch.max_timestamp() >= leader_outage_->start_time_ms &&
-                                  batch.base_timestamp() <= leader_outage_->end_time_ms && !batch.has_log_append_time();
-  return std::max(markers_.FindDelayedEnd(batch),
-                  was_sent_in_outage ? leader_outage_->readable_time_ms : kNoAppendTimestamp);
+int64_t BatchCursor::FindTransactionEnd(const RecordBatch& batch) const {
+  const auto end = transaction_ends_.find(batch.base_offset());
+  return end == transaction_ends_.end() ? kNoAppendTimestamp : end->second;
+}
+
+// A batch of an earlier epoch went to another leader, which replaced this one during its outage.
+int64_t BatchCursor::FindOutageEnd(const RecordBatch& batch) const {
+  const bool was_sent_in_outage =
+      leader_outage_ && !batch.has_log_append_time() && batch.leader_epoch() >= outage_leader_epoch_ &&
+      batch.max_timestamp() >= leader_outage_->start_time_ms && batch.base_timestamp() <= leader_outage_->end_time_ms;
+  return was_sent_in_outage ? leader_outage_->readable_time_ms : kNoAppendTimestamp;
 }
 
 // A fetch lists where each aborted transaction in its range begins. The producer's next abort marker ends it.

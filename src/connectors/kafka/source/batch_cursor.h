@@ -22,8 +22,14 @@ class BatchCursor {
   // `fetched.batches` must consist of whole batches.
   void Append(FetchedPartition fetched);
 
-  // A batch with a timestamp in the last outage of its leader was readable only after it.
-  void SetLeaderOutage(std::optional<BrokerOutage> outage) { leader_outage_ = outage; }
+  // The ends must come before their batches are read.
+  void AddTransactionEnds(TransactionEnds ends) { transaction_ends_.merge(ends); }
+
+  // A batch of `leader_epoch` with a timestamp in the last outage of that leader was readable only after it.
+  void SetLeaderOutage(std::optional<BrokerOutage> outage, int32_t leader_epoch) {
+    leader_outage_ = outage;
+    outage_leader_epoch_ = leader_epoch;
+  }
 
   // Returns at least one batch, and more up to about `max_bytes` of uncompressed records. Requires buffered bytes.
   // Throws JobError for a corrupt batch that the table does not skip.
@@ -48,7 +54,9 @@ class BatchCursor {
   std::optional<std::string_view> ReadContent(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
   // `parts` is the result of RecordBatch::Split for the next batch, which has `size` bytes.
   void ReplaceBatch(size_t size, std::string_view parts);
-  int64_t FindReadableTime(const RecordBatch& batch) const;  // kNoAppendTimestamp if nothing delayed it.
+  // Both return kNoAppendTimestamp if that has not delayed `batch`.
+  int64_t FindTransactionEnd(const RecordBatch& batch) const;
+  int64_t FindOutageEnd(const RecordBatch& batch) const;
   bool IsAborted(const RecordBatch& batch);
   std::string_view Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
   void AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const;
@@ -59,8 +67,9 @@ class BatchCursor {
   // Each one's aborted transactions are sorted by descending offset, and removed when the cursor reaches them.
   std::deque<FetchedPartition> fetches_;
   size_t buffered_byte_count_ = 0;
-  TransactionMarkers markers_;
+  TransactionEnds transaction_ends_;  // Of the batches from the position on.
   std::optional<BrokerOutage> leader_outage_;
+  int32_t outage_leader_epoch_ = -1;
   int64_t readable_timestamp_ = kNoAppendTimestamp;     // See RecordChunk.
   absl::flat_hash_set<int64_t> aborting_producer_ids_;  // Within the first fetch.
   std::span<char> decompression_space_;                 // The unused end of a buffer of the current chunk.

@@ -81,6 +81,16 @@ struct InFlightFetch {
 };
 using InFlightFetches = std::map<std::pair<TopicId, int32_t>, InFlightFetch>;
 
+void RemoveReassignedFetches(InFlightFetches& fetches) {
+  std::erase_if(fetches, [](const auto& entry) {
+    return entry.second.assignment_count != entry.second.subscription->assignment_count;
+  });
+}
+
+bool HasBatches(const std::vector<FetchedPartition>& response) {
+  return std::ranges::any_of(response, [](const FetchedPartition& fetched) { return !fetched.batches.empty(); });
+}
+
 // Sets each `log_end_offset` that is requested. The fetch that follows reports any error of a partition.
 // A fetch that must return no batches gets that offset.
 void RequestLogEndOffsets(BrokerConnection& connection, std::span<PartitionFetch> request, InFlightFetches& fetches) {
@@ -151,6 +161,7 @@ class FetchSession final : public SourceSession {
         PrefetchState(partition, position, options_.reads_committed), std::move(on_readable));
     subscription->leader_epoch = position.previous_epoch;
     subscription->state.SetStopsAtMissingOffsets(!options_.skips.allows_offset_gaps());
+    if (read_position.needs_transaction_ends) subscription->state.RequireTransactionEnds();
     subscription->affects_idleness = read_position.affects_idleness;
     subscription->needs_readable_times = read_position.needs_readable_times;
     subscription->state.availability().SetPreviousLeaderEpoch(
@@ -208,19 +219,24 @@ class FetchSession final : public SourceSession {
       }
     }
 
+    void SetWallTime(int64_t wall_time_ms) override { wall_time_ms_ = wall_time_ms; }
+
    private:
     ReadResult TakeFetches() {
       const std::scoped_lock lock(session_.mutex_);
       PrefetchState& state = subscription_->state;
       for (FetchedPartition& fetched : state.TakeFetches()) cursor_.Append(std::move(fetched));
+      cursor_.AddTransactionEnds(state.TakeTransactionEnds());
       const ReadStatus status = cursor_.buffered_byte_count() > 0 ? ReadStatus::kData : state.GetStatus(Clock::now());
       if (std::exchange(subscription_->last_status, status) == ReadStatus::kData && status == ReadStatus::kPending &&
           state.HasResponse() && state.HasBacklog()) {
         session_.budget_.Grow(subscription_->extra_quota_bytes);
       }
       subscription_->was_at_open_transaction = state.GetOpenTransactionAge(Clock::now()).has_value();
-      if (status == ReadStatus::kData) {
-        cursor_.SetLeaderOutage(session_.context_->outages().FindLastOutage(subscription_->leader_address));
+      if (status == ReadStatus::kData && wall_time_ms_) {
+        cursor_.SetLeaderOutage(
+            session_.context_->outages().FindLastOutage(subscription_->leader_address, *wall_time_ms_),
+            subscription_->leader_epoch);
       }
       // Decoded rows are usually several times smaller than their records.
       max_batch_bytes_ = 2 * session_.budget_.GetMaxResidentBytes(subscription_->extra_quota_bytes);
@@ -231,7 +247,7 @@ class FetchSession final : public SourceSession {
               .unread_record_count = is_suspended && unread_record_count == 0 ? -1 : unread_record_count,
               .caught_up_age = state.GetConfirmationAge(Clock::now()),
               .observation = state.TakeObservation(status == ReadStatus::kCaughtUp),
-              .is_at_readable_end = !state.HasBacklog(),
+              .is_at_readable_end = !state.HasBacklog() && !state.HasHeldFetches(),
               .open_transaction_age = state.GetOpenTransactionAge(Clock::now()),
               .readable_age = state.GetReadableAge(Clock::now())};
     }
@@ -310,6 +326,7 @@ class FetchSession final : public SourceSession {
     const int partition_index_;
     const SubscriptionPtr subscription_;
     BatchCursor cursor_;
+    std::optional<int64_t> wall_time_ms_;
     size_t max_batch_bytes_ = 0;
     bool is_topic_deleted_ = false;
   };
@@ -330,6 +347,10 @@ class FetchSession final : public SourceSession {
 
   bool NeedsImmediateFetch(const SubscriptionPtr& subscription) const {
     return subscription->state.HasBacklog() && CanFetch(subscription);
+  }
+
+  bool NeedsMarkerScan(const SubscriptionPtr& subscription) const {
+    return subscription->state.NeedsMarkerScan(budget_.GetReaderBudget(subscription->extra_quota_bytes));
   }
 
   void MoveSubscription(const SubscriptionPtr& subscription, Broker* broker) {
@@ -422,15 +443,69 @@ class FetchSession final : public SourceSession {
       const Clock::time_point start_time = Clock::now();
       const bool polls_all = start_time >= poll_time + interval;
       if (polls_all) poll_time = start_time;
-      const bool has_progress = Fetch(broker, connection, polls_all, lock);
+      bool has_progress = Fetch(broker, connection, polls_all, lock);
+      WaitForThrottle(broker, connection, lock);
+      has_progress |= ScanForMarkers(broker, connection, lock);
+      WaitForThrottle(broker, connection, lock);
       interval = std::max(options_.fetch_interval, has_progress ? 0ms : std::min(2 * interval, kMaxIdleFetchInterval));
       // A broker that enforces a quota answers at once with nothing.
       if (!has_progress) broker.wakeup.wait_until(lock, start_time + 1ms, [&] { return is_stopped_; });
       broker.wakeup.wait_until(lock, poll_time + interval, [&] {
-        return is_stopped_ ||
-               std::ranges::any_of(broker.subscriptions, [&](auto& entry) { return NeedsImmediateFetch(entry); });
+        return is_stopped_ || std::ranges::any_of(broker.subscriptions, [&](auto& entry) {
+                 return NeedsImmediateFetch(entry) || NeedsMarkerScan(entry);
+               });
       });
     }
+  }
+
+  // A request that the broker delays for its quota would look like an outage.
+  void WaitForThrottle(Broker& broker, const BrokerConnection& connection, std::unique_lock<std::mutex>& lock) const {
+    if (connection.throttle_end_time() > Clock::now())
+      broker.wakeup.wait_until(lock, connection.throttle_end_time(), [&] { return is_stopped_; });
+  }
+
+  // Like Fetch, it returns whether any partition received batches.
+  bool ScanForMarkers(Broker& broker, BrokerConnection& connection, std::unique_lock<std::mutex>& lock) {
+    InFlightFetches scans;
+    std::vector<PartitionFetch> request;
+    for (const SubscriptionPtr& subscription : broker.subscriptions) {
+      if (!NeedsMarkerScan(subscription)) continue;
+      const PartitionFetch scan = subscription->state.MakeMarkerScan(subscription->leader_epoch);
+      if (scans.try_emplace({scan.topic_id, scan.partition}, subscription, subscription->assignment_count).second)
+        request.push_back(scan);
+    }
+    if (request.empty()) return false;
+    const size_t max_response_bytes = budget_.GetMaxResponseBytes(brokers_.size());
+    lock.unlock();
+    std::vector<FetchedPartition> response;
+    std::exception_ptr error;
+    try {
+      response = connection.FetchPartitions(request, /*reads_committed=*/false, max_response_bytes);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    lock.lock();
+    RemoveReassignedFetches(scans);
+    const bool has_batches = HasBatches(response);
+    for (FetchedPartition& fetched : response) {
+      fetched.may_lack_room = has_batches;
+      const auto scan = scans.find({fetched.topic_id, fetched.partition});
+      if (scan == scans.end()) continue;
+      const SubscriptionPtr& subscription = scan->second.subscription;
+      UpdateSubscription(subscription, [&] { subscription->state.AcceptMarkerScan(fetched, Clock::now()); });
+    }
+    FinishFetches(scans, error, lock);
+    return has_batches;
+  }
+
+  void FinishFetches(const InFlightFetches& fetches, const std::exception_ptr& error,
+                     std::unique_lock<std::mutex>& lock) {
+    std::vector<SubscriptionPtr> subscriptions;
+    for (const auto& [key, fetch] : fetches) {
+      if (error) UpdateSubscription(fetch.subscription, [&] { std::rethrow_exception(error); });
+      subscriptions.push_back(fetch.subscription);
+    }
+    SignalReaders(subscriptions, lock);
   }
 
   // Returns whether any partition received batches.
@@ -450,30 +525,25 @@ class FetchSession final : public SourceSession {
     std::vector<FetchedPartition> response;
     std::exception_ptr error;
     Clock::time_point fetch_start_time;
+    Clock::time_point throttle_end_time;
     try {
       RequestLogEndOffsets(connection, request, fetches);
       fetch_start_time = Clock::now();
+      throttle_end_time = connection.throttle_end_time();
       response = connection.FetchPartitions(request, options_.reads_committed, max_response_bytes);
     } catch (...) {
       error = std::current_exception();
     }
     const Clock::time_point end_time = Clock::now();
     lock.lock();
-    std::erase_if(fetches, [](const auto& entry) {
-      return entry.second.assignment_count != entry.second.subscription->assignment_count;
-    });
+    RemoveReassignedFetches(fetches);
     for (const auto& [key, fetch] : fetches) {
       if (error) break;
       RecordStall(*fetch.subscription, start_time, fetch_start_time);
-      RecordStall(*fetch.subscription, fetch_start_time, end_time);
+      RecordStall(*fetch.subscription, std::max(fetch_start_time, throttle_end_time), end_time);
     }
     const bool has_progress = DistributeResponse(broker, fetches, std::move(response), start_time);
-    std::vector<SubscriptionPtr> subscriptions;
-    for (const auto& [key, fetch] : fetches) {
-      if (error) UpdateSubscription(fetch.subscription, [&] { std::rethrow_exception(error); });
-      subscriptions.push_back(fetch.subscription);
-    }
-    SignalReaders(subscriptions, lock);
+    FinishFetches(fetches, error, lock);
     return has_progress;
   }
 
@@ -509,8 +579,7 @@ class FetchSession final : public SourceSession {
                           Clock::time_point start_time) {
     const Clock::time_point end_time = Clock::now();
     bool has_progress = false;
-    const bool has_batches_of_any =
-        std::ranges::any_of(response, [](const auto& fetched) { return !fetched.batches.empty(); });
+    const bool has_batches_of_any = HasBatches(response);
     for (FetchedPartition& fetched : response) {
       fetched.may_lack_room = has_batches_of_any;
       const auto fetch = fetches.find({fetched.topic_id, fetched.partition});
@@ -550,7 +619,9 @@ class FetchSession final : public SourceSession {
   bool NeedsMetadata() const {
     const bool is_check_due = Clock::now() >= lookup_time_ + kLeaderCheckInterval;
     return std::ranges::any_of(subscriptions_, [&](const SubscriptionPtr& subscription) {
-      return subscription->broker == nullptr ? CanFetch(subscription) || NeedsStatus(subscription) : is_check_due;
+      return subscription->broker == nullptr
+                 ? CanFetch(subscription) || NeedsStatus(subscription) || NeedsMarkerScan(subscription)
+                 : is_check_due;
     });
   }
 

@@ -68,6 +68,7 @@ std::string MakeResumeToken(LogPosition begin, LogPosition end) {
     writer.WriteVarint(EncodeZigzag(position.previous_epoch));
   }
   writer.Write<uint8_t>(begin.is_batch_end | end.is_batch_end << 1);
+  if (end.transaction_end_ms != kNoAppendTimestamp) writer.Write(end.transaction_end_ms);
   return token;
 }
 
@@ -80,12 +81,13 @@ LogPosition ResolveReadPosition(const KafkaPartition& partition, const ReadPosit
     bound = {static_cast<int64_t>(reader.ReadVarint()), static_cast<int32_t>(DecodeZigzag(reader.ReadVarint()))};
   }
   unsigned batch_end_bits = reader.remaining().empty() ? 0 : reader.Read<uint8_t>();  // Absent up to release 0.2.0.
+  const int64_t transaction_end_ms = reader.remaining().empty() ? kNoAppendTimestamp : reader.Read<int64_t>();
   for (const LogPosition& bound : bounds) {
     if (offset <= bound.offset)
-      return {offset, bound.previous_epoch, offset == bound.offset && (batch_end_bits & 1) != 0};
+      return {offset, bound.previous_epoch, offset == bound.offset && (batch_end_bits & 1) != 0, transaction_end_ms};
     batch_end_bits >>= 1;
   }
-  return {offset};
+  return {.offset = offset, .transaction_end_ms = transaction_end_ms};
 }
 
 }  // namespace lockstep

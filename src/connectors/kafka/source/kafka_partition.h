@@ -38,9 +38,11 @@ struct LogPosition {
   int64_t offset = 0;
   int32_t previous_epoch = -1;  // The leader epoch of the batch before `offset`, or -1 if it is unknown.
   bool is_batch_end = false;    // If so, no batch starts before `offset` and continues there.
+  int64_t transaction_end_ms = kNoAppendTimestamp;  // The latest marker that a batch before `offset` has waited for.
 };
 
 // Returns the resume token of a chunk from `begin` to `end` whose batches all have the epoch `end.previous_epoch`.
+// Its records all have `end.transaction_end_ms`.
 std::string MakeResumeToken(LogPosition begin, LogPosition end);
 
 LogPosition ResolveReadPosition(const KafkaPartition& partition, const ReadPosition& position);

@@ -11,6 +11,9 @@ namespace {
 
 // Kafka sends a partition's first batch whole or not at all. Another broker may need a fetch with room for it.
 constexpr int kMaxIncompleteResponseCount = 3;
+constexpr int32_t kMarkerScanBytes = 1 << 20;
+// A damaged segment is empty for good, and a read of tiered storage only for a while.
+constexpr std::chrono::seconds kEmptyMarkerScanTimeout{30};
 
 }  // namespace
 
@@ -90,7 +93,55 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   if (fetched.batches.empty()) return false;
   buffered_byte_count_ += fetched.batches.size();
   fetches_.push_back(std::move(fetched));
+  held_end_offsets_.push_back(position_.offset);
+  ReleaseHeldFetches();
   return true;
+}
+
+PartitionFetch PrefetchState::MakeMarkerScan(int32_t leader_epoch) const {
+  return {.topic_id = partition_->topic_id,
+          .partition = partition_->partition,
+          .leader_epoch = leader_epoch,
+          .offset = markers_.scan_offset(),
+          .max_bytes = kMarkerScanBytes,
+          .topic_name = partition_->topic};
+}
+
+// The reader reports damaged or missing offsets when it reaches them. Here they only end the scan.
+void PrefetchState::AcceptMarkerScan(const FetchedPartition& fetched, TimePoint now) {
+  if (fetched.error == KafkaError::kOffsetOutOfRange || fetched.error == KafkaError::kCorruptMessage)
+    return AbandonMarkerScan();
+  CheckKafkaError(fetched.error, "a fetch");
+  const int64_t start_offset = markers_.scan_offset();
+  try {
+    for (std::string_view batches = fetched.batches; const auto batch = RecordBatch::Parse(batches);
+         batches.remove_prefix(batch->size())) {
+      if (batch->next_offset() <= markers_.scan_offset() || batch->next_offset() > fetched.high_watermark)
+        return AbandonMarkerScan();
+      markers_.AddScannedBatch(*batch);
+    }
+  } catch (const JobError&) {
+    return AbandonMarkerScan();
+  }
+  if (markers_.scan_offset() != start_offset) {
+    empty_scan_time_.reset();
+  } else if (!fetched.may_lack_room) {
+    empty_scan_time_ = empty_scan_time_.value_or(now);
+    if (now - *empty_scan_time_ >= kEmptyMarkerScanTimeout) return AbandonMarkerScan();
+  }
+  ReleaseHeldFetches();
+}
+
+void PrefetchState::ReleaseHeldFetches() {
+  const int64_t open_offset = markers_.FindFirstOpenOffset().value_or(INT64_MAX);
+  while (HasHeldFetches() && std::min(held_end_offsets_.front(), partition_->stop_offset) <= open_offset)
+    held_end_offsets_.pop_front();
+  if (!HasHeldFetches()) empty_scan_time_.reset();
+}
+
+void PrefetchState::AbandonMarkerScan() {
+  markers_.AbandonScan();
+  ReleaseHeldFetches();
 }
 
 void PrefetchState::AcceptStatusResponse(const FetchedPartition& fetched, TimePoint send_time) {
@@ -182,6 +233,7 @@ size_t PrefetchState::ScanBatches(const FetchedPartition& fetched, TimePoint sen
       }
       position_ = {batch->next_offset(), batch->leader_epoch(), /*is_batch_end=*/true};
       start_epoch_bound_ = -1;
+      if (needs_transaction_ends_) markers_.AddFetchedBatch(*batch, fetched.high_watermark);
       size += batch->size();
       max_batch_size = std::max(max_batch_size, batch->size());
     }
@@ -223,11 +275,16 @@ void PrefetchState::RetryGap(int64_t remote_end_offset) {
 
 std::vector<FetchedPartition> PrefetchState::TakeFetches() {
   if (error_) std::rethrow_exception(error_);
-  return std::exchange(fetches_, {});
+  const auto held_begin = fetches_.end() - std::ssize(held_end_offsets_);
+  std::vector<FetchedPartition> ready_fetches(std::move_iterator(fetches_.begin()), std::move_iterator(held_begin));
+  fetches_.erase(fetches_.begin(), held_begin);
+  return ready_fetches;
 }
 
 ReadStatus PrefetchState::GetStatus(TimePoint now) const {
-  if (error_ || gap_ != Gap::kNone || !fetches_.empty()) return ReadStatus::kData;
+  if (error_ || fetches_.size() > held_end_offsets_.size()) return ReadStatus::kData;
+  if (HasHeldFetches()) return ReadStatus::kPending;
+  if (gap_ != Gap::kNone) return ReadStatus::kData;
   const bool is_confirmed =
       confirmation_time_ && now - *confirmation_time_ < AvailabilityHistory::kConfirmationLifetime;
   return is_confirmed ? ReadStatus::kCaughtUp : ReadStatus::kPending;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <exception>
 #include <memory>
 #include <utility>
@@ -12,6 +13,7 @@
 #include "connectors/kafka/source/hidden_batch_detector.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "connectors/kafka/source/offset_validator.h"
+#include "connectors/kafka/source/transaction_markers.h"
 
 namespace lockstep {
 
@@ -43,6 +45,20 @@ class PrefetchState {
   // Takes the response to a fetch of the log end offset, which only observes whether producers can write. Throws as
   // AcceptResponse does.
   void AcceptStatusResponse(const FetchedPartition& fetched, TimePoint send_time);
+
+  // From now on, a fetch is held until the markers of its transactions are known, whatever the budget.
+  void RequireTransactionEnds() { needs_transaction_ends_ = reads_committed_; }
+  bool HasHeldFetches() const { return !held_end_offsets_.empty(); }
+  // Whether no fetch within `budget` can reach the markers that the held fetches await.
+  bool NeedsMarkerScan(size_t budget) const {
+    return !error_ && HasHeldFetches() && !(HasBacklog() && CanFetch(budget));
+  }
+  // Its request must not read committed: a marker can lie beyond the start of a transaction that is still open.
+  PartitionFetch MakeMarkerScan(int32_t leader_epoch) const;
+  // Throws TransientError if the leader must be looked up again.
+  void AcceptMarkerScan(const FetchedPartition& fetched, TimePoint now);
+  // Returns those of the batches of TakeFetches, and maybe of later ones.
+  TransactionEnds TakeTransactionEnds() { return markers_.TakeEnds(); }
 
   // A fetch shows nothing of the records above the high watermark, which lags while replication stalls and after an
   // election. Returns whether the log end offset must be requested before the next fetch: from each new leader, and in
@@ -95,7 +111,10 @@ class PrefetchState {
   void RetryGap(int64_t remote_end_offset);
   // By default, offsets that the broker omits count as compacted.
   void SetStopsAtMissingOffsets(bool stops) { stops_at_missing_offsets_ = stops; }
-  void MarkTopicDeleted() { gap_ = Gap::kTopicDeleted; }
+  void MarkTopicDeleted() {
+    gap_ = Gap::kTopicDeleted;
+    AbandonMarkerScan();
+  }
   void ResumeAt(int64_t offset);
 
   // Follows an AcceptResponse that returned true.
@@ -103,7 +122,7 @@ class PrefetchState {
     if (buffered_byte_count_ > max_resident_bytes) fetches_.back().SpillBatches();
   }
 
-  // Returns the batches fetched since the last call. Rethrows the error of Fail.
+  // Returns the batches fetched since the last call, except held ones. Rethrows the error of Fail.
   std::vector<FetchedPartition> TakeFetches();
   void Release(size_t consumed_byte_count) { buffered_byte_count_ -= consumed_byte_count; }
 
@@ -114,12 +133,15 @@ class PrefetchState {
   }
   // See ReadResult::open_transaction_age.
   std::optional<Duration> GetOpenTransactionAge(TimePoint now) const {
-    return open_transaction_time_ ? std::optional<Duration>(now - *open_transaction_time_) : std::nullopt;
+    return open_transaction_time_ && !HasHeldFetches() ? std::optional<Duration>(now - *open_transaction_time_)
+                                                       : std::nullopt;
   }
   // The records from `offset` to the end of the partition, or -1 if that is unknown.
   int64_t CountUnreadRecords(int64_t offset) const;
 
  private:
+  void ReleaseHeldFetches();
+  void AbandonMarkerScan();
   // Handles the response to a fetch from `probe_offset_`. Returns whether its batches are to be read.
   bool AcceptProbeResponse(const FetchedPartition& fetched);
   void RecordAvailability(int64_t high_watermark, bool has_batches, TimePoint send_time);
@@ -150,6 +172,10 @@ class PrefetchState {
   // the log has been truncated, and then the record before `position_` has an older epoch.
   std::optional<int64_t> probe_offset_;
   std::vector<FetchedPartition> fetches_;
+  std::deque<int64_t> held_end_offsets_;  // Of the last elements of `fetches_`, which are held.
+  bool needs_transaction_ends_ = false;
+  TransactionMarkers markers_;
+  std::optional<TimePoint> empty_scan_time_;  // Since then, the marker scan has got only empty responses.
   size_t buffered_byte_count_ = 0;
   bool is_starved_ = false;  // The last response had no batch, although there is a backlog.
   size_t batch_size_ = 1;    // The largest in the last response.

@@ -1,7 +1,9 @@
 #include "connectors/kafka/source/transaction_markers.h"
 
-#include "connectors/source.h"
+#include <algorithm>
+
 #include "types/calendar.h"
+#include "types/value.h"
 
 namespace lockstep {
 namespace {
@@ -12,28 +14,64 @@ constexpr int64_t kMaxDelayMs = kMillisPerHour;
 
 }  // namespace
 
-void TransactionMarkers::AddMarkers(std::string_view batches) {
-  while (const std::optional<RecordBatch> batch = RecordBatch::Parse(batches)) {
-    if (batch->is_control() && batch->max_timestamp() >= 0) {
-      timestamps_[{batch->producer_id(), batch->base_offset()}] = batch->max_timestamp();
+void TransactionMarkers::AddFetchedBatch(const RecordBatch& batch, int64_t high_watermark) {
+  const std::pair key(batch.producer_id(), batch.base_offset());
+  if (batch.is_control()) {
+    scanned_markers_.erase(key);
+  } else if (batch.is_transactional() && batch.record_count() > 0) {
+    const OpenBatch open_batch{batch.base_offset(),
+                               batch.has_log_append_time() ? batch.max_timestamp() : batch.base_timestamp()};
+    const auto marker = scanned_markers_.lower_bound(key);
+    if (marker != scanned_markers_.end() && marker->first.first == batch.producer_id()) {
+      RecordEnd(open_batch, marker->second);
+    } else {
+      OpenTransaction& transaction = open_transactions_[batch.producer_id()];
+      transaction.batches.push_back(open_batch);
+      transaction.max_timestamp = std::max(transaction.max_timestamp, open_batch.timestamp);
+      transaction.max_marker_offset = high_watermark - 1;
     }
-    batches.remove_prefix(batch->size());
+  }
+  AdvanceScan(batch);
+}
+
+void TransactionMarkers::AddScannedBatch(const RecordBatch& batch) {
+  if (batch.is_control()) {
+    batch.VerifyChecksum();
+    scanned_markers_[{batch.producer_id(), batch.base_offset()}] = batch.max_timestamp();
+  }
+  AdvanceScan(batch);
+}
+
+void TransactionMarkers::AdvanceScan(const RecordBatch& batch) {
+  if (batch.next_offset() > scan_offset_) {
+    scan_offset_ = batch.next_offset();
+    if (batch.is_control() || batch.has_log_append_time()) broker_time_ms_ = batch.max_timestamp();
+  }
+  if (!batch.is_control()) return;
+  if (const auto transaction = open_transactions_.extract(batch.producer_id())) {
+    for (const OpenBatch& open_batch : transaction.mapped().batches) RecordEnd(open_batch, batch.max_timestamp());
   }
 }
 
-void TransactionMarkers::RemoveMarker(const RecordBatch& batch) {
-  if (batch.is_control()) timestamps_.erase({batch.producer_id(), batch.base_offset()});
+void TransactionMarkers::RecordEnd(const OpenBatch& batch, int64_t marker_timestamp) {
+  if (marker_timestamp < 0) return;
+  const Int128 delay_ms = Int128{marker_timestamp} - batch.timestamp;
+  // The header does not show the delay of the records after one whose producer's clock is fast.
+  if (delay_ms < -kMinDelayMs || (delay_ms > kMinDelayMs && delay_ms <= kMaxDelayMs))
+    ends_[batch.offset] = marker_timestamp;
 }
 
-int64_t TransactionMarkers::FindDelayedEnd(const RecordBatch& batch) const {
-  if (!batch.is_transactional() || batch.is_control()) return kNoAppendTimestamp;
-  const auto marker = timestamps_.lower_bound({batch.producer_id(), batch.base_offset()});
-  if (marker == timestamps_.end() || marker->first.first != batch.producer_id()) return kNoAppendTimestamp;
-  const int64_t timestamp = batch.has_log_append_time() ? batch.max_timestamp() : batch.base_timestamp();
-  const int64_t end_time = marker->second;
-  // The header does not show the delay of the records after one whose producer's clock is fast.
-  if (timestamp > end_time + kMinDelayMs) return end_time;
-  return timestamp < end_time - kMinDelayMs && timestamp >= end_time - kMaxDelayMs ? end_time : kNoAppendTimestamp;
+std::optional<int64_t> TransactionMarkers::FindFirstOpenOffset() {
+  std::optional<int64_t> offset;
+  absl::erase_if(open_transactions_, [&](const auto& entry) {
+    const OpenTransaction& transaction = entry.second;
+    if (scan_offset_ > transaction.max_marker_offset ||
+        Int128{broker_time_ms_} - transaction.max_timestamp > kMaxDelayMs)
+      return true;
+    offset = std::min(offset.value_or(INT64_MAX), transaction.batches.front().offset);
+    return false;
+  });
+  return offset;
 }
 
 }  // namespace lockstep
