@@ -20,14 +20,24 @@ bool NeedsLeadingEscape(std::string_view name) {
   return index != std::string_view::npos && absl::ascii_isspace(name[index]);
 }
 
-// No name contains "//", so that and two hexadecimal digits stand for a byte that an option value cannot have.
+// The name of a table's only object is its location, whose scheme is not escaped.
+std::string_view GetScheme(std::string_view name) {
+  constexpr std::string_view kScheme = "s3://";
+  return name.starts_with(kScheme) ? kScheme : "";
+}
+
+bool StartsLikeEscape(std::string_view text) {
+  return text.size() >= 4 && text.starts_with("//") && absl::ascii_isxdigit(text[2]) && absl::ascii_isxdigit(text[3]);
+}
+
+// "//" and two hexadecimal digits stand for a byte that an option value cannot have, or that would start an escape.
 std::string EscapeBytes(std::string_view name) {
   const bool is_utf8 = IsUtf8(name);
-  std::string text;
-  for (size_t index = 0; index < name.size(); ++index) {
+  std::string text(GetScheme(name));
+  for (size_t index = text.size(); index < name.size(); ++index) {
     const auto byte = static_cast<uint8_t>(name[index]);
-    const bool needs_escape =
-        byte == '\n' || (!is_utf8 && !absl::ascii_isascii(byte)) || name.substr(index).starts_with("${");
+    const bool needs_escape = byte == '\n' || (!is_utf8 && !absl::ascii_isascii(byte)) ||
+                              name.substr(index).starts_with("${") || StartsLikeEscape(name.substr(index));
     text += needs_escape ? fmt::format("//{:02x}", byte) : std::string(1, name[index]);
   }
   return text;
@@ -41,7 +51,8 @@ std::string EscapePartitionName(std::string_view partition_name) {
 std::string UnescapeBytes(const std::string& text) {
   static const RE2 kEscape("(.*?)//([0-9a-f]{2})");
   re2::StringPiece rest(text);
-  std::string name;
+  std::string name(GetScheme(text));
+  rest.remove_prefix(name.size());
   std::string prefix;
   for (int byte = 0; RE2::Consume(&rest, kEscape, &prefix, RE2::Hex(&byte));) name += prefix + static_cast<char>(byte);
   return name + std::string(rest);

@@ -63,7 +63,7 @@ class ScalarImporter {
       case arrow::Type::TIME64:
         return ImportTimes<int64_t>();
       case arrow::Type::TIMESTAMP:
-        return ImportTimestamps();
+        return type_.kind == kBigInt ? ImportIntegers<int64_t>() : ImportTimestamps();
       case arrow::Type::FIXED_SIZE_BINARY:
         return ImportFixedSizeStrings();
       default:
@@ -183,7 +183,7 @@ bool CanImportScalars(const arrow::DataType& array_type, const DataType& type) {
     case arrow::Type::TIME64:
       return type.kind == kTime;
     case arrow::Type::TIMESTAMP:
-      return type.IsTimestamp();
+      return type.IsTimestamp() || type.kind == kBigInt;  // As in Flink, the number in the file's unit.
     case arrow::Type::FIXED_SIZE_BINARY:
       return type.kind == kBytes;
     case arrow::Type::STRING:

@@ -194,13 +194,17 @@ class ParquetReader final : public BulkReader {
       }
     } else if (stored_type.id() == arrow::Type::NA) {
       field.stored = nullptr;
-    } else if (!CanImportScalars(stored_type, type)) {
+    } else if (!CanImportScalars(stored_type, type) || (IsInt96(stored->column_index) && !type.IsTimestamp())) {
       throw JobError("column '{}' has the type {} in the file, which its declared type {} cannot hold", name,
                      stored_type.ToString(), type.ToString());
     }
     // A ROW without a declared field still needs a column that tells whether it is NULL.
     if (leaf_indexes_.size() == leaf_count) SelectLeaves(*stored);
     return field;
+  }
+
+  bool IsInt96(int leaf_index) const {
+    return metadata_->schema()->Column(leaf_index)->physical_type() == parquet::Type::INT96;
   }
 
   void SelectLeaves(const SchemaField& stored) {
@@ -222,8 +226,7 @@ class ParquetReader final : public BulkReader {
       uint64_t byte_count = 0;
       for (const int index : leaf_indexes_) {
         byte_count += OpenColumnChunk(*group, index)->total_uncompressed_size();
-        if (metadata_->schema()->Column(index)->physical_type() != parquet::Type::INT96) continue;
-        int96_readers_[index] = OpenInt96Reader(index);
+        if (IsInt96(index)) int96_readers_[index] = OpenInt96Reader(index);
       }
       unread_row_count_ = group->num_rows();
       const size_t row_size = std::max<uint64_t>(byte_count / unread_row_count_, 1);

@@ -17,6 +17,31 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+// Its listings omit the keys that start with `omitted_prefix`.
+class IncompletelyListedStore final : public ObjectStore {
+ public:
+  IncompletelyListedStore(std::shared_ptr<ObjectStore> store, std::string omitted_prefix)
+      : store_(std::move(store)), omitted_prefix_(std::move(omitted_prefix)) {}
+
+  bool Create(const std::string& key, std::span<const std::string_view> parts) override {
+    return store_->Create(key, parts);
+  }
+  std::optional<std::string> Read(const std::string& key) override { return store_->Read(key); }
+  std::optional<std::string> ReadRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    return store_->ReadRange(key, offset, size);
+  }
+  std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after) override {
+    std::vector<ObjectInfo> objects = store_->List(prefix, start_after);
+    std::erase_if(objects, [&](const ObjectInfo& object) { return object.key.starts_with(omitted_prefix_); });
+    return objects;
+  }
+  void Delete(const std::string& key) override { store_->Delete(key); }
+
+ private:
+  const std::shared_ptr<ObjectStore> store_;
+  const std::string omitted_prefix_;
+};
+
 class FileSinkTest : public testing::Test {
  protected:
   void Publish(int shard_index, uint64_t checkpoint_id, const std::vector<std::string>& segments,
@@ -173,6 +198,19 @@ TEST_F(FileSinkTest, RollingIgnoresRepublishedFilesAndOtherBranches) {
   EXPECT_TRUE(sink_->GetCommitter().FinalizeOutput({.job_id = "job", .checkpoint_id = 3}));
   EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
   EXPECT_EQ(store_->List("part-", "").size(), 2);
+}
+
+TEST_F(FileSinkTest, ARollIncludesAPendingFileThatTheListingOmits) {
+  TableDefinition table = table_;
+  table.options["auto-compaction"] = {"true"};
+  OptionReader options(table);
+  const std::shared_ptr<const Sink> sink = CreateFileSinkOnStore(
+      options, std::make_shared<IncompletelyListedStore>(store_, "_pending/part-job-000000000002"));
+  const SinkCommitter& committer = sink->GetCommitter();
+  const auto publisher = committer.CreatePublisher({"job", 0, [] {}, {}, committer.Claim({.job_id = "job"}).id});
+  for (const uint64_t id : {1, 2, 3}) publisher->Publish({id, {[id] { return fmt::format("{}\n", id); }}});
+  EXPECT_TRUE(committer.FinalizeOutput({.job_id = "job", .checkpoint_id = 3}));
+  EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
 }
 
 TEST_F(FileSinkTest, ClaimRefusesFilesOfAnotherJobButNotOfFlink) {

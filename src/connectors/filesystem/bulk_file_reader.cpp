@@ -27,6 +27,10 @@ void AddRows(const Batch& rows, uint64_t first_offset, uint64_t end_offset, Byte
     fingerprint.hash = (std::rotl(fingerprint.hash, 1) + hashes[fingerprint.size - first_offset]) * 0x9e3779b97f4a7c15;
 }
 
+ByteFingerprint HashColumns(const Schema& columns) {
+  return ComputeByteFingerprint(DataType{.kind = TypeKind::kRow, .fields = columns}.ToString());
+}
+
 // The memory of one open BulkReader. That is several MiB, and a table can have thousands of files, so all readers of
 // the process together get as much as its decompressors.
 class ReaderMemory {
@@ -94,7 +98,7 @@ class BulkFileReader final : public PartitionReader {
     PrefixChecksum footer{.change_time_ns = status->change_time_ns};
     footer.AddBytes(reader->SerializeFooter());
     if (next_offset_ > 0 && token_.prefix && token_.prefix->crc != footer.crc) ThrowChangedFile();
-    VerifyConsumedRows(input, footer.change_time_ns);
+    VerifyConsumedRows(input, footer.change_time_ns, reader->GetRowCount());
     token_.prefix = footer;
     row_count_ = reader->GetRowCount();
     reader->SkipRows(next_offset_);
@@ -102,24 +106,31 @@ class BulkFileReader final : public PartitionReader {
   }
 
   // A footer has only sizes and statistics, so a file with reordered or replaced values can have the same one.
-  void VerifyConsumedRows(const RandomAccessInput& input, int64_t change_time_ns) {
+  void VerifyConsumedRows(const RandomAccessInput& input, int64_t change_time_ns, int64_t row_count) {
     FileCursor& cursor = token_.cursor;
-    const ByteFingerprint columns =
-        ComputeByteFingerprint(DataType{.kind = TypeKind::kRow, .fields = columns_}.ToString());
-    if (next_offset_ == 0 || cursor.head.hash != columns.hash) {
-      cursor = {.head = columns};
-    } else if (token_.prefix.value().change_time_ns != change_time_ns) {
-      const ByteFingerprint expected = std::exchange(cursor.tail, {});
-      HashRowsBefore(input, expected.size);
-      if (cursor.tail.hash != expected.hash) ThrowChangedFile();
+    const bool has_same_columns = cursor.head.hash == HashColumns(columns_).hash;
+    // A reader without columns returns the same rows from every file with this footer.
+    if (next_offset_ > 0 && !columns_.empty() && token_.prefix.value().change_time_ns != change_time_ns) {
+      const Schema& hashed_columns = has_same_columns ? columns_ : token_.hashed_columns;
+      if (cursor.head.hash == HashColumns(hashed_columns).hash) {
+        ByteFingerprint actual;
+        HashRowsBefore(input, hashed_columns, cursor.tail.size, actual);
+        if (actual.hash != cursor.tail.hash) ThrowChangedFile();
+      } else if (next_offset_ < row_count) {
+        throw JobError(
+            "the file may have been rewritten, and the checkpoint of an earlier release can show that only for the "
+            "columns that it used. Resume the job without the edit until its next checkpoint, and then edit it");
+      }
     }
-    HashRowsBefore(input, next_offset_);
+    if (next_offset_ == 0 || !has_same_columns) cursor = {.head = HashColumns(columns_)};
+    token_.hashed_columns = columns_;
+    HashRowsBefore(input, columns_, next_offset_, cursor.tail);
   }
 
-  void HashRowsBefore(const RandomAccessInput& input, uint64_t end_offset) {
-    ByteFingerprint& fingerprint = token_.cursor.tail;
+  void HashRowsBefore(const RandomAccessInput& input, const Schema& columns, uint64_t end_offset,
+                      ByteFingerprint& fingerprint) const {
     if (fingerprint.size >= end_offset) return;
-    const std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns_);
+    const std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns);
     reader->SkipRows(static_cast<int64_t>(fingerprint.size));
     while (fingerprint.size < end_offset) {
       const Batch rows = reader->ReadRows(kVerificationReadSize);

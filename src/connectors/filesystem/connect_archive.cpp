@@ -26,6 +26,7 @@ std::string FormatPartitionName(const ArchiveFiles::key_type& key) {
 ArchiveFiles ListArchiveFiles(const FileTable& table) {
   // The HDFS connector adds the end offset.
   static const RE2 kNamePattern(R"((?:.*/)?([^/+]+)\+(\d{1,6})\+(\d+)(?:\+\d+)?(?:\.[^/]*)?)");
+  static const RE2 kKeyOrHeaderPattern(R"(\+\d+\.(?:keys|headers)\.[^/+]*$)");
   ArchiveFiles partitions;
   for (const auto& [name, status] : table.listing().ListFiles()) {
     ArchiveFiles::key_type key;
@@ -37,7 +38,7 @@ ArchiveFiles ListArchiveFiles(const FileTable& table) {
           name, table.name());
     }
     table.CheckPartitionValues(name);
-    partitions[key].push_back({name, status, start_offset});
+    partitions[key].push_back({name, status, start_offset, !RE2::PartialMatch(name, kKeyOrHeaderPattern)});
     // A partition without records has no file, but it has an index.
     while (--key.second >= 0 && !partitions.contains(key)) partitions[key];
     if (partitions.size() > size_t{1} << kPartitionIndexBits) {

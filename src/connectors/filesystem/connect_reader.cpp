@@ -85,6 +85,7 @@ class ConnectReader final : public PartitionReader {
   void AddOpenFile(size_t index, const ReadPosition& position) {
     const FileTable& table = *options_.table;
     const ArchiveFile& file = files_[index];
+    if (!file.has_values) return;
     InputFile input{partition_name_,
                     ResolveFileName(table.listing().root(), file.name),
                     file.status.size,
@@ -116,11 +117,13 @@ class ConnectReader final : public PartitionReader {
 
   void CountOffsets(FileChunk& chunk, size_t index) const {
     for (Record& record : chunk.records) record.offset += files_[index].start_offset;
-    if (index + 1 == files_.size() || chunk.records.back().offset < files_[index + 1].start_offset) return;
+    const std::span later_files = files_.subspan(index + 1);
+    const auto next_file = std::ranges::find(later_files, true, &ArchiveFile::has_values);
+    if (next_file == later_files.end() || chunk.records.back().offset < next_file->start_offset) return;
     throw JobError(
         "table '{}', partition {}: the offsets of the files {} and {} overlap; name the column with each record's "
         "offset in '{}'",
-        options_.table->name(), partition_name_, files_[index].name, files_[index + 1].name, kOffsetColumnKey);
+        options_.table->name(), partition_name_, files_[index].name, next_file->name, kOffsetColumnKey);
   }
 
   void DecodeOffsets(FileChunk& chunk, int64_t min_offset) {

@@ -11,6 +11,7 @@ struct ArchiveFile {
   std::string name;
   InputFileStatus status;
   int64_t start_offset = 0;  // No record of the file has a lower one.
+  bool has_values = true;    // False for the keys or headers that Connect stores beside them.
 };
 
 struct ArchiveOptions {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "connectors/filesystem/file_partitioning.h"
 #include "connectors/filesystem/s3_input.h"
 #include "connectors/pattern_option.h"
 #include "expression/utf8.h"
@@ -22,11 +23,17 @@ std::filesystem::path ReadRootPath(const ConnectorContext& context) {
   return (context.working_directory / path).lexically_normal();
 }
 
-bool IsHiddenInputName(const std::filesystem::path& name) {
-  return name.native().starts_with('.') || name.native().starts_with('_');
+bool StartsWithScheme(std::string_view pattern) {
+  ConsumePrefix(pattern, "^");
+  return pattern.starts_with("s3:");
 }
 
 }  // namespace
+
+std::string GetUriPath(const std::string& location) {
+  if (!IsS3Location(location)) return location;
+  return location.substr(std::min(location.find('/', location.find("://") + 3), location.size()));
+}
 
 std::filesystem::path ResolveFileName(const std::filesystem::path& root, const std::string& name) {
   if (IsS3Location(root.native())) return name == root.native() ? root : (root / "").concat(name);
@@ -37,10 +44,28 @@ std::filesystem::path ResolveFileName(const std::filesystem::path& root, const s
 FileListing::FileListing(const ConnectorContext& context)
     : table_name_(context.table->name),
       root_(ReadRootPath(context)),
-      path_pattern_(FindPatternOption(context.options, "source.path.regex-pattern")) {}
+      path_pattern_(FindPatternOption(context.options, "source.path.regex-pattern")),
+      pattern_has_scheme_(StartsWithScheme(context.options.FindString("source.path.regex-pattern").value_or(""))),
+      key_columns_(ReadFilePartitioning(context.options, /*is_source=*/true).key_columns) {}
 
 bool FileListing::MatchesPathPattern(const std::filesystem::path& path) const {
+  return MatchesLocationPattern(pattern_has_scheme_ ? path.native() : GetUriPath(path));
+}
+
+bool FileListing::MatchesLocationPattern(const std::filesystem::path& path) const {
   return !path_pattern_ || path_pattern_->MatchesWhole(ConvertToValidUtf8(path.native()));
+}
+
+bool FileListing::IsHidden(const std::filesystem::path& name) const {
+  if (!name.native().starts_with('.') && !name.native().starts_with('_')) return false;
+  for (const Field& column : key_columns_) {
+    if (!name.native().starts_with(column.name + '=')) continue;
+    throw JobError(
+        "table '{}' would skip the directory '{}' below {}, as Flink does, because the name of its partition column "
+        "starts with '{}'; rename the column and its directories, or make one such directory the table's path",
+        table_name_, name.string(), root_.string(), column.name.front());
+  }
+  return true;
 }
 
 std::map<std::string, InputFileStatus> FileListing::ListFiles() const {
@@ -63,7 +88,7 @@ std::map<std::string, InputFileStatus> FileListing::ListObjects() const {
   files = ListS3Files(root_);
   if (files.empty()) throw JobError("the path {} of table '{}' has no objects", root_.string(), table_name_);
   std::erase_if(files, [&](const auto& file) {
-    return std::ranges::any_of(std::filesystem::path(file.first), IsHiddenInputName) ||
+    return std::ranges::any_of(std::filesystem::path(file.first), std::bind_front(&FileListing::IsHidden, this)) ||
            !MatchesPathPattern(ResolveFileName(root_, file.first));
   });
   return files;
@@ -79,7 +104,7 @@ std::map<std::string, InputFileStatus> FileListing::ListLocalFiles() const try {
   std::filesystem::recursive_directory_iterator entry(root_,
                                                       std::filesystem::directory_options::follow_directory_symlink);
   for (; entry != end(entry); ++entry) {
-    if (IsHiddenInputName(entry->path().filename())) {
+    if (IsHidden(entry->path().filename())) {
       entry.disable_recursion_pending();
     } else if (!entry->is_directory() && MatchesPathPattern(entry->path())) {
       add_file(entry->path().lexically_relative(root_));

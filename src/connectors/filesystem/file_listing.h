@@ -12,6 +12,9 @@ namespace lockstep {
 // The table's path is a directory or its only file. In S3, the name of that file is its whole location.
 std::filesystem::path ResolveFileName(const std::filesystem::path& root, const std::string& name);
 
+// Returns a location without its scheme and bucket, as Flink's Path.getPath does.
+std::string GetUriPath(const std::string& location);
+
 // The files that the options 'path' and 'source.path.regex-pattern' select. Thread-safe.
 class FileListing {
  public:
@@ -19,18 +22,22 @@ class FileListing {
 
   const std::filesystem::path& root() const { return root_; }
   bool MatchesPathPattern(const std::filesystem::path& path) const;
+  bool MatchesLocationPattern(const std::filesystem::path& path) const;  // With the scheme and the bucket.
 
   // Both block, and throw JobError. A name is a path below the root.
   std::map<std::string, InputFileStatus> ListFiles() const;
   InputFileStatus ReadStatus(const std::string& name) const;
 
  private:
+  bool IsHidden(const std::filesystem::path& name) const;
   std::map<std::string, InputFileStatus> ListObjects() const;
   std::map<std::string, InputFileStatus> ListLocalFiles() const;
 
   std::string table_name_;
   std::filesystem::path root_;
   std::optional<JavaRegex> path_pattern_;
+  bool pattern_has_scheme_;
+  Schema key_columns_;
 };
 
 }  // namespace lockstep

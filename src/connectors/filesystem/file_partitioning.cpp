@@ -17,6 +17,8 @@ namespace lockstep {
 namespace {
 
 constexpr int64_t kMaxDirectoryNameSize = 255;
+// MinIO lists nothing below a directory whose name ends with it.
+constexpr std::string_view kMinioDirectorySuffix = "__XLDIR__";
 constexpr TypeKind kPartitionTypes[] = {TypeKind::kString,   TypeKind::kBoolean, TypeKind::kTinyInt,
                                         TypeKind::kSmallInt, TypeKind::kInt,     TypeKind::kBigInt};
 
@@ -56,8 +58,11 @@ std::optional<Value> ParsePartitionValue(const std::string& text, const DataType
   if (type.kind == TypeKind::kString) return Value{ConvertToValidUtf8(text)};
   if (type.kind == TypeKind::kDate) return make_value(ParseIsoDate(text));
   // Flink separates the date and the time by 'T', and other writers by a space.
-  if (type.kind == TypeKind::kTimestamp)
+  if (type.kind == TypeKind::kTimestamp) {
+    // The parser of formats would turn February 30 into the month's last day.
+    if (!ParseIsoDate(text.substr(0, text.find_first_of("Tt ")))) return std::nullopt;
     return make_value(ParseFormattedTimestamp(text, {.is_iso_8601 = text.find(' ') == std::string::npos}));
+  }
   return ParseScalarText(text, type);
 }
 
@@ -100,6 +105,8 @@ class PartitioningEncoder final : public SinkEncoder {
       AppendPathText(name, directory_);
       directory_ += '=';
       AppendPathText(value.empty() ? partitioning_.default_name : value, directory_);
+      if (partitioning_.is_on_s3 && directory_.ends_with(kMinioDirectorySuffix))
+        directory_.replace(directory_.size() - 1, 1, "%5F");
       const std::string component = partitioning_.EscapeDirectory(std::string_view(directory_).substr(start));
       CheckSize(component, kMaxDirectoryNameSize, name);
       directory_.replace(start, std::string::npos, component + '/');
@@ -116,7 +123,7 @@ class PartitioningEncoder final : public SinkEncoder {
 }  // namespace
 
 std::string FilePartitioning::EscapeDirectory(std::string_view directory) const {
-  if (!requires_utf8 || IsUtf8(directory)) return std::string(directory);
+  if (!is_on_s3 || IsUtf8(directory)) return std::string(directory);
   std::string escaped;
   while (!directory.empty()) {
     const auto first_byte = static_cast<uint8_t>(directory.front());

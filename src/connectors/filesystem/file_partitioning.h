@@ -15,9 +15,9 @@ struct FilePartitioning {
   std::vector<int> payload_indexes;
   std::string default_name;  // For NULL and the empty string.
   int64_t max_directory_size = INT64_MAX;
-  bool requires_utf8 = false;
+  bool is_on_s3 = false;
 
-  // With `requires_utf8`, replaces each byte of `directory` that is not part of a UTF-8 sequence by %XX.
+  // With `is_on_s3`, replaces each byte of `directory` that is not part of a UTF-8 sequence by %XX.
   std::string EscapeDirectory(std::string_view directory) const;
   // Returns the value of a key column for the file at `path`. Throws JobError if it is missing or invalid.
   Value ParseKeyValue(std::string_view table_name, const std::string& path, const Field& column) const;

@@ -7,6 +7,7 @@
 #include "connectors/filesystem/file_markers.h"
 #include "connectors/filesystem/file_rolling.h"
 #include "connectors/filesystem/sink_directory.h"
+#include "store/sharded_store.h"
 
 namespace lockstep {
 namespace {
@@ -60,6 +61,8 @@ class FilePublisher final : public SinkPublisher {
   }
 
   void BeginUnit(const OutputUnit& unit) {
+    // The first of several servers has the directory's id too.
+    if (sink_->is_on_s3 && !options_.is_s3_endpoint_confirmed && !has_checked_servers_) CheckServers();
     has_receipt_ = unit.receipt.has_value();
     rolls_files_ =
         (unit.receipt ? *unit.receipt : RecordFileCommit(*sink_, options_, unit.checkpoint_id)).merges_output;
@@ -68,6 +71,13 @@ class FilePublisher final : public SinkPublisher {
     if (!file_tag_ && (sink_->has_partition_path || !sink_->is_on_s3)) {
       file_tag_ = ReadFileTag(store_, ReadDirectoryIdentity(store_).value_or(DirectoryIdentity{}));
     }
+  }
+
+  void CheckServers() try {
+    CheckStoreIsWhole(store_);
+    has_checked_servers_ = true;
+  } catch (const JobError& error) {
+    throw JobError("{}, on the node of shard {}: {}", sink_->description, options_.shard_index, error.what());
   }
 
   bool IsRecovered(uint64_t checkpoint_id) const {
@@ -123,6 +133,7 @@ class FilePublisher final : public SinkPublisher {
   ObjectStore& store_;
   const PublisherOptions options_;
   std::optional<FileTag> file_tag_;
+  bool has_checked_servers_ = false;
   bool has_receipt_ = false;
   bool rolls_files_ = false;
   bool is_retry_ = false;

@@ -10,6 +10,29 @@ namespace {
 
 // Starts a token with a PrefixChecksum. One without starts with the cursor's position.
 constexpr uint64_t kPrefixMarker = UINT64_MAX;
+// Starts `hashed_columns`, which precede all of that.
+constexpr uint64_t kColumnsMarker = UINT64_MAX - 1;
+
+void WriteFields(const Schema& fields, ByteWriter& writer) {
+  writer.WriteVarint(fields.size());
+  for (const Field& field : fields) {
+    writer.WriteString(field.name);
+    writer.Write(field.type.kind);
+    writer.WriteVarint(field.type.precision);
+    writer.WriteVarint(field.type.scale);
+    WriteFields(field.type.fields, writer);
+  }
+}
+
+Schema ReadFields(ByteReader& reader) {
+  Schema fields;
+  for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
+    fields.push_back({std::string(reader.ReadString()),
+                      {reader.Read<TypeKind>(), static_cast<int>(reader.ReadVarint()),
+                       static_cast<int>(reader.ReadVarint()), ReadFields(reader)}});
+  }
+  return fields;
+}
 
 uint16_t ComputeSampledCheckValue(std::string_view payload) {
   constexpr size_t kSampleSize = 16;
@@ -39,7 +62,11 @@ FileResumeToken FileResumeToken::Parse(std::string_view bytes) {
   FileResumeToken token;
   if (bytes.empty()) return token;
   ByteReader reader(bytes);
-  if (ByteReader(bytes).Read<uint64_t>() == kPrefixMarker) {
+  if (ByteReader(bytes).Read<uint64_t>() == kColumnsMarker) {
+    reader.Read<uint64_t>();
+    token.hashed_columns = ReadFields(reader);
+  }
+  if (ByteReader(reader).Read<uint64_t>() == kPrefixMarker) {
     reader.Read<uint64_t>();
     token.prefix = reader.Read<PrefixChecksum>();
     token.first_checked_offset = reader.Read<int64_t>();
@@ -53,6 +80,10 @@ FileResumeToken FileResumeToken::Parse(std::string_view bytes) {
 std::string FileResumeToken::Serialize() const {
   std::string bytes;
   ByteWriter writer(bytes);
+  if (!hashed_columns.empty()) {
+    writer.Write(kColumnsMarker);
+    WriteFields(hashed_columns, writer);
+  }
   writer.Write(kPrefixMarker);
   writer.Write(prefix.value());
   writer.Write(first_checked_offset);

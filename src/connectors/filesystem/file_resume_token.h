@@ -61,6 +61,8 @@ struct FileResumeToken {
   // must stay unchanged.
   int64_t first_checked_offset = 0;
   std::vector<uint16_t> check_values;
+  // Of a file with a BulkFormat: the columns whose values `cursor.tail` covers. Empty up to release 0.4.0.
+  Schema hashed_columns;
 };
 
 // Computes the check values of the records after a cursor. Each depends on all bytes of its record and of the earlier

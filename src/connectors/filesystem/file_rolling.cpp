@@ -100,8 +100,7 @@ class FileRoller {
         AdoptEntry(log_.AppendEntry(sequence_, RollState{.checkpoint_id = state_.checkpoint_id}));
         continue;
       }
-      const std::vector<ObjectInfo> pending_files = CollectPendingFiles();
-      CheckPendingRecords(pending_files);
+      const std::vector<ObjectInfo> pending_files = AddUnlistedFiles(CollectPendingFiles());
       // A pending file is deleted only after its rows are visible.
       if (pending_files.empty()) return RollOutcome::kAllVisible;
       // This follows the listing, so that no listed file is of another copy of the job.
@@ -137,11 +136,12 @@ class FileRoller {
         files.push_back(std::move(file));
       }
     }
-    return RemoveReplacedFiles(std::move(files));
+    return files;
   }
 
-  // Deletes the records of rolled files. Throws JobError if a file that can be rolled now is not in `pending_files`.
-  void CheckPendingRecords(const std::vector<ObjectInfo>& pending_files) const {
+  // Returns `pending_files` and the other files with a record that can be rolled now, since the roll makes all of them
+  // obsolete. Deletes the records of rolled files. Throws JobError if a file is missing.
+  std::vector<ObjectInfo> AddUnlistedFiles(std::vector<ObjectInfo> pending_files) const {
     std::set<std::string> expected_keys;
     for (const ObjectInfo& file : pending_files) {
       expected_keys.insert(GetPendingRecordKey(ParsePartFileCheckpointId(output_.job_id, file.key), file.key));
@@ -155,7 +155,11 @@ class FileRoller {
       if (checkpoint_id > output_.checkpoint_id || expected_keys.contains(record.key)) continue;
       // Another copy of the job may have published or rolled the file since the listing.
       const std::optional<std::string> pending_key = store_.Read(record.key);
-      if (!pending_key || store_.ReadRange(*pending_key, 0, 0)) continue;
+      if (!pending_key) continue;
+      if (const std::optional<std::string> content = store_.Read(*pending_key)) {
+        pending_files.push_back({*pending_key, content->size()});
+        continue;
+      }
       if (const std::optional<NumberedEntry> entry = log_.ReadLastEntry(); entry && entry->sequence > sequence_) {
         throw TransientError("another leader is rolling files in {}", options_.description);
       }
@@ -164,6 +168,8 @@ class FileRoller {
           "without them, and resume the job",
           options_.description, *pending_key, record.key);
     }
+    std::ranges::sort(pending_files, {}, &ObjectInfo::key);
+    return RemoveReplacedFiles(std::move(pending_files));
   }
 
   // Also returns whether some file reaches the policy's size.

@@ -194,7 +194,7 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
   if (std::error_code error; !sink_options.is_on_s3) {
     sink_options.has_partition_path |= absl::StrContains(weakly_canonical(directory, error).filename().native(), '=');
   }
-  sink_options.partitioning.requires_utf8 = sink_options.is_on_s3;
+  sink_options.partitioning.is_on_s3 = sink_options.is_on_s3;
   sink_options.partitioning.max_directory_size =
       (sink_options.is_on_s3 ? kMaxS3KeySize - std::ssize(path)
                              : PATH_MAX - std::ssize(absolute(context.working_directory / path).native())) -

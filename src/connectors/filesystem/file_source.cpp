@@ -13,6 +13,7 @@
 #include "connectors/filesystem/file_table.h"
 #include "connectors/filesystem/listed_records.h"
 #include "expression/utf8.h"
+#include "store/object_store.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -249,8 +250,10 @@ class FileSource final : public Source {
         FormatDescriptor(file, {numbering.continues_after_syntax_error, /*includes_blank_lines=*/true, min_offset});
   }
 
-  // Up to release 0.2.0, the pattern matched bytes, and did not apply to a table's only file.
+  // Up to release 0.2.0, the pattern matched bytes, and did not apply to a table's only file. Up to 0.4.0, it
+  // matched the scheme and the bucket too.
   bool MayHaveMatchedEarlier(const std::filesystem::path& path) const {
+    if (IsS3Location(path.native())) return table_->listing().MatchesLocationPattern(path) && ReadFileStatus(path);
     std::error_code error;
     return !table_->listing().MatchesPathPattern(path) &&
            (path == table_->listing().root() || !IsAscii(path.native())) && exists(path, error);

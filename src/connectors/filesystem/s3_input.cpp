@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "store/s3_store.h"
+#include "store/server_list.h"
 
 namespace lockstep {
 namespace {
@@ -37,6 +38,31 @@ InputFileStatus GetFileStatus(const S3ObjectInfo& object) {
           static_cast<int64_t>(XXH3_64bits(object.entity_tag.data(), object.entity_tag.size()))};
 }
 
+[[noreturn]] void ThrowPartialLocation(const std::string& bucket, const std::string& position_key) {
+  throw JobError(
+      "a source cannot read all objects below s3://{}/{}, which Lockstep has divided among several S3 servers. Copy "
+      "the visible files of all those servers to one path, without `_lockstep`, or read a path that does not contain "
+      "this one",
+      bucket, position_key.substr(0, position_key.size() - std::strlen(kServerPositionKey)));
+}
+
+// A path that is named like a partition may lie in a sink. `prefix` ends with '/', or is empty.
+void CheckEnclosingSinks(const std::string& bucket, std::string prefix) {
+  while (!prefix.empty()) {
+    prefix.pop_back();
+    const size_t name_index = prefix.rfind('/') + 1;
+    if (prefix.find('=', name_index) == std::string::npos) return;
+    prefix.resize(name_index);
+    std::vector<S3ObjectInfo> objects;
+    try {
+      objects = ListObjects(bucket, prefix + kServerPositionKey);
+    } catch (const JobError&) {
+      return;  // The credentials need not permit more than the table's path.
+    }
+    if (!objects.empty()) ThrowPartialLocation(bucket, prefix + kServerPositionKey);
+  }
+}
+
 class S3Content final : public FileContent {
  public:
   explicit S3Content(const std::string& location)
@@ -67,8 +93,10 @@ class S3Content final : public FileContent {
 
 std::map<std::string, InputFileStatus> ListS3Files(const std::string& location) {
   const auto [bucket, prefix] = SplitLocation(location.ends_with('/') ? location : location + '/');
+  CheckEnclosingSinks(bucket, prefix);
   std::map<std::string, InputFileStatus> files;
   for (const S3ObjectInfo& object : ListObjects(bucket, prefix)) {
+    if (('/' + object.key).ends_with(std::string("/") + kServerPositionKey)) ThrowPartialLocation(bucket, object.key);
     if (!object.key.ends_with('/')) files[object.key.substr(prefix.size())] = GetFileStatus(object);
   }
   return files;

@@ -52,6 +52,7 @@ class ProtobufParser final : public RecordParser {
         values.push_back(ConvertElement(message, field, index, type.fields[0].type));
       }
     }
+    if (values.empty() && !schema_->ReadsDefault(type)) return {};
     if (field.is_map()) ApplyHashMapOrder(values);
     return {std::move(values)};
   }

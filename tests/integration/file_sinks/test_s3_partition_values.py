@@ -19,6 +19,7 @@ DIRECTORIES = {
     "sale \uffff": "sale \uffff",
     "\ufffe": "\ufffe",
     "a+b c%41&<": "a+b c%2541&<",
+    "sale__XLDIR__": "sale__XLDIR_%5F",
 }
 
 

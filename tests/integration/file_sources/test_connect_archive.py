@@ -187,3 +187,12 @@ def test_invalid_file_is_named(tmp_path, name, content, expected_message):
     (tmp_path / "archive").mkdir()
     (tmp_path / "archive" / name).write_text(content)
     assert expected_message in run_job(write_offset_job(tmp_path, OFFSET_COLUMN), FAILED_STATUS).stderr
+
+
+def test_files_of_keys_and_headers_give_no_rows(tmp_path):
+    records = generate_records(0, 5)
+    [path] = write_archive(tmp_path, records[:2] + records[3:])
+    for name in ("0000000000.keys.json", "0000000000.headers.json", "0000000002.keys.json"):
+        path.with_name(f"bids+0+{name}").write_text('{"k": 1, "log_offset": 2}\n')
+    run_job(write_offset_job(tmp_path, {}))
+    assert read_offsets(tmp_path) == [0, 1, 3, 4]

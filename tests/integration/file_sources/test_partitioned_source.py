@@ -62,3 +62,17 @@ def test_source_reads_timestamp_partitions_of_pyarrow(tmp_path):
         CREATE TABLE results WITH ({format_options(FILE_SINK)}) AS SELECT * FROM lake;""")
     run_job(tmp_path)
     assert {row["id"]: row["t"] for row in read_file_rows(tmp_path)} == {1: "2026-01-02 03:04:05.678", 2: None}
+
+
+@pytest.mark.parametrize(
+    ("column", "value", "expected_error"),
+    [("_day", "2026-02-28 09:00:00", "rename the column"), ("created", "2026-02-30 09:00:00", "a valid TIMESTAMP")],
+)
+def test_hidden_or_impossible_partition_fails_the_job(tmp_path, column, value, expected_error):
+    (tmp_path / f"lake/{column}={value}").mkdir(parents=True)
+    (tmp_path / f"lake/{column}={value}/part-0").write_text("1\n")
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE lake (id INT, {column} TIMESTAMP(3)) PARTITIONED BY ({column})
+        WITH ('connector' = 'filesystem', 'path' = 'lake', 'format' = 'csv');
+        CREATE TABLE results WITH ({format_options(FILE_SINK)}) AS SELECT * FROM lake;""")
+    assert expected_error in run_job(tmp_path, FAILED_STATUS).stderr

@@ -83,3 +83,26 @@ def test_path_names_one_object_or_none(tmp_path, minio):
         create_object(minio, tmp_path, name, 0)
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
     assert sum(b"bids.json" in row for row in read_committed_rows(tmp_path / "output")["totals"]) == 9000
+
+
+def write_copy_job(directory, path, options=""):
+    (directory / "job.sql").write_text(f"""
+        CREATE TABLE events (id INT, location STRING METADATA FROM 'file.path')
+        WITH ('connector' = 'filesystem', 'path' = '{path}', 'format' = 'json' {options});
+        CREATE TABLE copied WITH ('connector' = 'filesystem', 'path' = 'output/copied', 'format' = 'json')
+        AS SELECT * FROM events;""")
+
+
+def read_copied_rows(directory):
+    return [json.loads(line) for line in read_committed_rows(directory / "output").get("copied", [])]
+
+
+@pytest.mark.parametrize("pattern_start", ["", f"s3://{BUCKET}"], ids=["path", "location"])
+def test_pattern_and_metadata_have_the_path_without_the_bucket(tmp_path, minio, pattern_start):
+    (tmp_path / "events.json").write_text('{"id": 1}\n')
+    for month in ("march", "april"):
+        upload_file(minio, tmp_path / "events.json", f"{tmp_path.name}/{month}/events.json")
+    pattern = f"{pattern_start}/{tmp_path.name}/march/.*"
+    write_copy_job(tmp_path, f"s3://{BUCKET}/{tmp_path.name}", f", 'source.path.regex-pattern' = '{pattern}'")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 1, "location": f"/{tmp_path.name}/march/events.json"}]

@@ -173,6 +173,16 @@ def test_encrypted_column_fails_the_job_unless_it_is_unused(tmp_path):
     assert read_copied_rows(tmp_path) == [{"id": 1, "note": "constant"}]
 
 
+def test_bigint_takes_the_number_of_a_timestamp_unless_it_is_int96(tmp_path):
+    columns = {"id": [1], "append_time": pyarrow.array([1767225600123], pyarrow.timestamp("ms", "UTC"))}
+    write_parquet_job(tmp_path, "id INT, append_time BIGINT")
+    write_samples(tmp_path, columns, use_deprecated_int96_timestamps=True)
+    assert "BIGINT cannot hold" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    write_samples(tmp_path, columns)
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 1, "append_time": 1767225600123}]
+
+
 def test_only_nested_fields_match_in_another_letter_case(tmp_path):
     detail = {"pricemicros": 5, "code": 1, "CODE": 2}
     write_samples(tmp_path, {"id": [1], "label": ["a"], "detail": [detail], "visits": [[{"SEEN": 7}]]})
@@ -211,21 +221,22 @@ def test_skip_entry_does_not_apply_to_a_corrected_file(tmp_path):
     assert read_copied_rows(tmp_path) == [{"id": 2}]
 
 
-def test_resume_within_a_row_group_refuses_another_file(tmp_path):
+@pytest.mark.parametrize("edits_columns", [False, True])
+def test_resume_within_a_row_group_refuses_another_file(tmp_path, edits_columns):
     # The generator holds the union's watermark, so the job stops among the last rows, which are a second apart.
     seconds = [max(index - 55000, 0) for index in range(60000)]
     times = [datetime.datetime(2025, 1, 1) + datetime.timedelta(seconds=second) for second in seconds]
-    columns = {"id": range(len(times)), "created": times}
+    columns = {"id": range(len(times)), "created": times, "region": [1] * len(times)}
     options = {"row_group_size": 25000, "use_deprecated_int96_timestamps": True, "compression": "none"}
     write_samples(tmp_path, columns, **options)
     shutil.copy(tmp_path / "samples.parquet", tmp_path / "original")
 
     def write_job(is_real_time):
-        query = """WITH merged AS (SELECT * FROM samples UNION ALL SELECT -1, event_time FROM bid)
+        query = """WITH merged AS (SELECT id, created FROM samples UNION ALL SELECT -1, event_time FROM bid)
             SELECT id, window_start FROM TUMBLE(TABLE merged, DESCRIPTOR(created), INTERVAL '1' SECOND)
             GROUP BY window_start, window_end, id"""
         sink_columns = "id INT, created TIMESTAMP(3)"
-        source_columns = f"{sink_columns}, WATERMARK FOR created AS created"
+        source_columns = f"{sink_columns}, region INT, WATERMARK FOR created AS created"
         write_parquet_job(tmp_path, source_columns, query, sink_columns)
         (tmp_path / "job.sql").write_text(f"""
             CREATE TABLE bid (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
@@ -237,16 +248,24 @@ def test_resume_within_a_row_group_refuses_another_file(tmp_path):
     with RunningJob(tmp_path) as job:
         job.wait_until(lambda: len(read_copied_rows(tmp_path)) > 55000, "the first window")
     write_job(is_real_time="false")
+    arguments = ["run", "job.sql", *(["--allow-changes"] if edits_columns else [])]
+    if edits_columns:
+        with (tmp_path / "job.sql").open("a") as file:
+            file.write("""
+                CREATE TABLE regions (window_start TIMESTAMP(3), region INT) WITH ('connector' = 'blackhole');
+                INSERT INTO regions SELECT window_start, MAX(region)
+                FROM TUMBLE(TABLE samples, DESCRIPTOR(created), INTERVAL '1' SECOND)
+                GROUP BY window_start, window_end;""")
     write_samples(tmp_path, columns | {"id": range(1, len(times) + 1)})
-    assert "the file was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert "the file was changed" in run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
     # These rows are in one row group, on either side of the checkpoint.
     swapped_ids = [{51000: 59000, 59000: 51000}.get(index, index) for index in columns["id"]]
     write_samples(tmp_path, columns | {"id": swapped_ids}, **options)
     footers = [pyarrow.parquet.read_metadata(tmp_path / name) for name in ("original", "samples.parquet")]
     assert footers[0].equals(footers[1])
-    assert "the file was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert "the file was changed" in run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
     shutil.copy(tmp_path / "original", tmp_path / "samples.parquet")
-    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
+    run_lockstep(tmp_path, *arguments, "--nodes", 2, "--parallelism", 2)
     expected_rows = [{"id": index, "created": str(time)} for index, time in enumerate(times)]
     assert [row for row in read_copied_rows(tmp_path) if row["id"] >= 0] == expected_rows
 

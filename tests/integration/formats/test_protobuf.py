@@ -130,3 +130,15 @@ def test_changed_encoding_of_a_sink_is_refused(tmp_path, kafka, driver):
     verify_job(tmp_path)
     write_charge_descriptor(tmp_path, "id = 1", "id = 9")
     assert "the column layout of table 'results' has changed" in run_job(tmp_path, REFUSED_STATUS).stderr
+
+
+@pytest.mark.parametrize("command", ["reference", "run"])
+def test_map_with_only_unknown_enum_numbers_is_null(tmp_path, kafka, driver, command):
+    topic = create_topic(driver)
+    write_charge_descriptor(tmp_path, "map<string, Part>", "map<string, State>")
+    payloads = [bytes([0x08, state, 0x1A, 5, 0x0A, 1, ord("a"), 0x10, state]) for state in (1, 2)]
+    driver.produce(topic, [Message(payload.decode()) for payload in payloads])
+    source = get_table_options(kafka, topic) | CHARGE_FORMAT | {"scan.bounded.mode": "latest-offset"}
+    columns = "id INT, parts MAP<STRING, STRING>"
+    run_lockstep(write_job(tmp_path, source, FILE_SINK, columns, columns), command, "job.sql")
+    assert {row["id"]: row["parts"] for row in read_file_rows(tmp_path)} == {1: {"a": "PAID"}, 2: None}

@@ -4,9 +4,10 @@ import contextlib
 
 import pytest
 from background_process import RunningJob
+from cluster_client import start_node, submit_job, wait_for_nodes
 from delayed_requests import delete_object
 from live_job import write_live_job
-from lockstep_command import run_lockstep
+from lockstep_command import FAILED_STATUS, run_lockstep
 from minio_server import BUCKET, MinioServer
 from refusable_jobs import run_for_status
 
@@ -80,3 +81,42 @@ def test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume(
     run_for_status(tmp_path, "run", "job.sql", "--parallelism", 2, *store_options)
     select_servers(0, 1, 2)
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2, *store_options)
+
+
+@pytest.mark.parametrize("source_path", ["lake/charges", "lake", "lake/charges/region=1"])
+def test_a_source_refuses_one_server_of_a_sink(source_path, select_servers, tmp_path):
+    root = f"s3://{BUCKET}/{tmp_path.name}"
+    (tmp_path / "upstream.sql").write_text(f"""
+        CREATE TABLE ids (id INT) WITH ('connector' = 'datagen', 'number-of-rows' = '300');
+        CREATE TABLE charges (id INT, region INT) PARTITIONED BY (region)
+        WITH ('connector' = 'filesystem', 'path' = '{root}/lake/charges', 'format' = 'json');
+        INSERT INTO charges SELECT id, MOD(id, 9) FROM ids;""")
+    (tmp_path / "downstream.sql").write_text(f"""
+        CREATE TABLE charges (id INT)
+        WITH ('connector' = 'filesystem', 'path' = '{root}/{source_path}', 'format' = 'json');
+        CREATE TABLE invoices WITH ('connector' = 'blackhole') AS SELECT * FROM charges;""")
+    select_servers(0, 1, 2)
+    run_lockstep(tmp_path, "run", "upstream.sql", "--store", "upstream")
+    for server_index in range(3):
+        select_servers(server_index)
+        arguments = ["run", "downstream.sql", "--store", f"downstream-{server_index}"]
+        error = run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
+        assert f"{root}/lake/charges/, which Lockstep has divided among several S3 servers" in error
+
+
+def test_a_follower_with_only_the_first_server_of_a_sink_fails_the_job(select_servers, tmp_path):
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE ids (id INT, created AS TIMESTAMP '2026-01-01 00:00:00', WATERMARK FOR created AS created)
+        WITH ('connector' = 'datagen', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1', 'fields.id.end' = '999');
+        CREATE TABLE counts (id INT, row_count BIGINT)
+        WITH ('connector' = 'filesystem', 'path' = 's3://{BUCKET}/{tmp_path.name}', 'format' = 'json');
+        INSERT INTO counts SELECT id, COUNT(*) FROM TUMBLE(TABLE ids, DESCRIPTOR(created), INTERVAL '1' SECOND)
+        GROUP BY window_start, window_end, id;""")
+    select_servers(0, 1)
+    with start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        select_servers(0)
+        with start_node(tmp_path):
+            wait_for_nodes(tmp_path, 2)
+            error = submit_job(tmp_path, "job.sql", "--wait", expected_status=FAILED_STATUS).stderr
+    assert "on the node of shard 1: the list of S3 endpoints has changed" in error
