@@ -46,7 +46,11 @@ std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node, bool repo
 PipelineAssignment::PipelineAssignment(const LogicalPlan& plan, const JobConnectors& connectors,
                                        const PlannerOptions& options) {
   for (const Query& query : plan.queries) {
-    UniteTables(*query.root, scan_modes_.emplace_back(ChooseScanMode(*query.root, connectors, options)));
+    const ScanMode mode = scan_modes_.emplace_back(ChooseScanMode(*query.root, connectors, options));
+    UniteTables(*query.root, mode);
+    if (!connectors.sinks.at(query.sink->table_index)->GetProperties().needs_watermarks) continue;
+    for (const auto& [table_index, table] : ListScannedTables(*query.root))
+      set_ids_[mode].try_emplace(table_index, table_index);
   }
 }
 
@@ -68,9 +72,9 @@ void PipelineAssignment::UniteTables(const LogicalNode& node, ScanMode mode) {
 
 int PipelineAssignment::GetPipelineIndex(int table_index, ScanMode mode, bool is_ordered) {
   if (!is_ordered) mode = ScanMode::kWatermark;
-  const bool has_state = is_ordered && set_ids_[mode].contains(table_index);
-  const int set_id = has_state ? set_ids_[mode].at(table_index) : table_index;
-  const bool is_append_order = has_state && mode == ScanMode::kAppend;
+  const bool needs_order = is_ordered && set_ids_[mode].contains(table_index);
+  const int set_id = needs_order ? set_ids_[mode].at(table_index) : table_index;
+  const bool is_append_order = needs_order && mode == ScanMode::kAppend;
   const auto [entry, is_new] =
       pipeline_indexes_.try_emplace({is_append_order ? table_index : set_id, mode, is_ordered}, pipelines_.size());
   if (is_new) pipelines_.push_back({is_ordered, is_append_order, set_id, mode});

@@ -25,7 +25,8 @@ class PipelineAssignment {
   void UniteTables(const LogicalNode& node, ScanMode mode);
 
   std::vector<ScanMode> scan_modes_;  // By query index.
-  // For each table that a stateful node reads: the index of the table that stands for its set.
+  // For each table whose order matters, to a stateful node or to a sink that needs watermarks: the index of the table
+  // that stands for its set.
   std::map<ScanMode, std::map<int, int>> set_ids_;
   std::map<std::tuple<int, ScanMode, bool>, int> pipeline_indexes_;
   std::vector<Pipeline> pipelines_;

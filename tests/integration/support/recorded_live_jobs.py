@@ -17,7 +17,9 @@ from kafka_jobs import format_options
 from postgres_server import PASSWORD, PASSWORD_VARIABLE, USER_NAME, PostgresServer, find_program_directory
 from recorded_savepoints import (
     BROKER_SETTINGS,
+    EVENT_COLUMNS,
     EVENT_COUNT,
+    PARTITION_COUNT,
     RESULT_COLUMNS,
     SAVEPOINT_DIRECTORY,
     SERVERS_VARIABLE,
@@ -25,6 +27,7 @@ from recorded_savepoints import (
     format_job,
     get_file_sink,
     get_kafka_table,
+    produce_events,
     record_archive,
     run_until_event,
     write_input,
@@ -185,7 +188,30 @@ def record_override_job(directory):
         cluster.brokers[0].stop(signal.SIGTERM)
 
 
+ARCHIVE_OPTIONS = get_file_sink("archive") | {
+    "sink.partition-commit.policy.kind": "success-file",
+    "sink.partition-commit.trigger": "partition-time",
+    "sink.partition-commit.delay": "1 d",
+}
+
+
+def record_partition_time_job(directory):
+    """Only the sink needs the table's watermarks, for which release 0.4.0 read the topic in watermark order."""
+    source = get_kafka_table("events") | {"scan.startup.mode": "earliest-offset"}
+    (directory / "job.sql").write_text(f"""SET 'table.local-time-zone' = 'UTC';
+CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(source)});
+CREATE TABLE archive (id BIGINT, dt STRING) PARTITIONED BY (dt) WITH ({format_options(ARCHIVE_OPTIONS)});
+INSERT INTO archive SELECT id, DATE_FORMAT(t, 'yyyy-MM-dd') FROM events;
+""")
+    with start_broker(directory) as (cluster, driver):
+        driver.create_topic("events", PARTITION_COUNT)
+        produce_events(driver, range(STOP_EVENT_COUNT))
+        run_until_event(directory, STOP_EVENT_COUNT - 100)
+        cluster.brokers[0].stop(signal.SIGTERM)
+
+
 RECORDERS = {
+    "partition-time": record_partition_time_job,
     "ttl": record_ttl_job,
     "ttl-tiny-memory": lambda directory: record_ttl_job(directory, "--memory-limit", "256KiB"),
     "sinks": record_sink_job,

@@ -8,7 +8,14 @@ import pytest
 from event_jobs import ObservedJob, verify_job
 from lockstep_command import read_committed_rows, run_lockstep
 from recorded_live_jobs import DATABASE_VARIABLE, LIVE_QUERIES, produce_live_events, start_broker
-from recorded_savepoints import EVENT_COUNT, SAVEPOINT_DIRECTORY, SERVERS_VARIABLE, write_input
+from recorded_savepoints import (
+    EVENT_COUNT,
+    SAVEPOINT_DIRECTORY,
+    SERVERS_VARIABLE,
+    STOP_EVENT_COUNT,
+    produce_events,
+    write_input,
+)
 
 STORE_OPTIONS = {"checkpoint": [], "savepoint": ["--store", "new-store"]}
 
@@ -61,3 +68,18 @@ def test_stored_overrides_replay_as_they_did(origin, tmp_path):
             job.wait_until(has_new_matches, "matches of the new records")
             job.stop()
         assert verify_job(tmp_path, *STORE_OPTIONS[origin]).count(" equal ") == len(LIVE_QUERIES)
+
+
+def test_a_stateless_query_with_watermarks_continues_in_append_order(origin, tmp_path):
+    def read_ids():
+        paths = tmp_path.glob("output/archive/dt=*/part-*")
+        return sorted(int(line) for path in paths for line in path.read_text().splitlines())
+
+    extract_archive("partition-time", tmp_path)
+    with start_broker(tmp_path) as (_, driver):
+        produce_events(driver, range(STOP_EVENT_COUNT, 2 * STOP_EVENT_COUNT))
+        with ObservedJob(tmp_path, *get_restore_options(origin)) as job:
+            job.wait_until(lambda: len(read_ids()) >= 2 * STOP_EVENT_COUNT, "all rows")
+            job.stop()
+        assert read_ids() == list(range(2 * STOP_EVENT_COUNT))
+        verify_job(tmp_path, *STORE_OPTIONS[origin])

@@ -37,7 +37,17 @@ SUBMITTED_ARCHIVE = "version-1-submitted.tar.xz"
 FILE_ARCHIVES = sorted(
     set(list_archives("*")).difference(
         *map(
-            list_archives, ["kafka", "bounded-topic", "submitted", "unrolled-avro", "unpublished", "sinks", "overrides"]
+            list_archives,
+            [
+                "kafka",
+                "bounded-topic",
+                "submitted",
+                "unrolled-avro",
+                "unpublished",
+                "sinks",
+                "overrides",
+                "partition-time",
+            ],
         )
     )
 )
