@@ -486,15 +486,14 @@ void Leader::DeleteJob(const std::string& name, bool discards_output, const Task
                        const proto::JobRecord* current = FindJob(log_.entry(), name);
                        const bool is_unchanged = current != nullptr && current->manifest_key() == manifest_key &&
                                                  !current->has_successor() && !admitting_names_.contains(name);
-                       is_unchanged ? RemoveJob(*current, on_deleted, on_failure)
+                       is_unchanged ? RemoveJob(name, on_deleted, on_failure)
                                     : DeleteJob(name, discards_output, on_deleted, on_failure);
                      },
                      on_failure);
 }
 
-void Leader::RemoveJob(const proto::JobRecord& record, const Task& on_deleted, const FailureHandler& on_failure) {
-  const std::string name = record.name();
-  const std::string storage_id = GetStorageId(record);
+void Leader::RemoveJob(const std::string& name, const Task& on_deleted, const FailureHandler& on_failure) {
+  const std::string storage_id = GetStorageId(*FindJob(log_.entry(), name));
   // An edit refers to the coordinator and the record. Its tick refuses it, since the job has ended.
   if (const auto edit = live_edits_.find(name); edit != live_edits_.end()) edit->second.HandleTick();
   LOCKSTEP_CHECK(!live_edits_.contains(name), "the ended job '{}' is being edited", name);

@@ -215,7 +215,7 @@ def test_verify_accepts_a_checkpoint_with_buffered_rows_of_a_union(tmp_path, kaf
     start_ms = int(time.time() * 1000) - 600_000
     messages = [Message(json.dumps({"k": index % 3000}), timestamp=start_ms + 5 * index) for index in range(60_000)]
     driver.produce(topic, messages)
-    database.execute_sql("CREATE TABLE totals_{suffix} (k int PRIMARY KEY, n bigint)")
+    database.execute_sql("CREATE TABLE totals (k int PRIMARY KEY, n bigint)")
     (tmp_path / "job.sql").write_text(f"""
         CREATE TABLE bids (k INT, ts TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', WATERMARK FOR ts AS ts)
         WITH ({format_options(get_table_options(kafka, topic))});
