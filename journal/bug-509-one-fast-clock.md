@@ -22,7 +22,7 @@ Two more places had the same mistake. The median was that of at most 8 nodes, of
 
 ## Cost
 
-A report has 8 bytes for each node below it. If most clocks are set back, the estimate follows after at least 1 s and 8 plans.
+A report has about a byte for each node below it; with 8 bytes, 1,000 nodes exceeded `CutProtocolTest`'s bound. If most clocks are set back, the estimate follows after at least 1 s and 8 plans.
 
 ## Tests
 

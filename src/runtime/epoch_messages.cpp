@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace lockstep {
 namespace {
@@ -135,14 +136,21 @@ std::string EpochReport::Serialize() const {
   writer.Write(FrameKind::kReport);
   writer.Write(flags);
   writer.WriteVarint(wall_times_ms.size());
-  for (const int64_t wall_time_ms : wall_times_ms) writer.Write(wall_time_ms);
+  // Sorted, most clocks take one byte.
+  std::vector<uint64_t> sorted_times_ms(wall_times_ms.begin(), wall_times_ms.end());
+  std::ranges::sort(sorted_times_ms);
+  for (uint64_t previous_time_ms = 0; const uint64_t time_ms : sorted_times_ms)
+    writer.WriteVarint(time_ms - std::exchange(previous_time_ms, time_ms));
   for (const PipelineReport& pipeline : pipelines) WritePipeline(TieReportFields(pipeline), pipeline, writer);
   return frame;
 }
 
 EpochReport EpochReport::Parse(ByteReader& reader, size_t pipeline_count) {
   EpochReport report{.pipelines = std::vector<PipelineReport>(pipeline_count), .flags = reader.Read<uint16_t>()};
-  for (uint64_t count = reader.ReadVarint(); count > 0; --count) report.wall_times_ms.push_back(reader.Read<int64_t>());
+  for (uint64_t count = reader.ReadVarint(), time_ms = 0; count > 0; --count) {
+    time_ms += reader.ReadVarint();
+    report.wall_times_ms.push_back(static_cast<int64_t>(time_ms));
+  }
   for (PipelineReport& pipeline : report.pipelines) ReadPipeline(reader, TieReportFields(pipeline), pipeline);
   return report;
 }
