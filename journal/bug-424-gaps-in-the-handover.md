@@ -20,4 +20,4 @@ These were compared by argument.
 - Refusing every unread record before the boundary would refuse a topic for one straggler that an uninterrupted job drops too. So the search of a partition ends once its watermark passes the boundary.
 - The search takes the lookahead of joins and sessions from the successor's queries. A recurring job has the same ones; a predecessor with a longer join interval is not fully checked.
 
-A partition that lags behind the successor's admission cannot be told from a quiet one. The manual states that limit.
+A partition that lags behind the successor's admission cannot be told from a quiet one. [Bug 540](bug-540-successor-at-a-boundary.md) has since changed that rule and the lookahead.

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "connectors/kafka/protocol/metadata.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "connectors/kafka/source/kafka_skips.h"
 #include "plan/connector_traits.h"
@@ -21,6 +22,27 @@ PartitionInfo SelectLogRange(const PartitionInfo& partition, int64_t start_offse
   selected.stop_offset = stop_offset;
   return selected.ToInfo();
 }
+
+PartitionInfo ContinueLogPartition(const PartitionInfo& partition, const ReadPosition& position) {
+  const KafkaPartition stored = KafkaPartition::FromInfo(partition);
+  const LogPosition next =
+      ResolveReadPosition(stored, {position.resume_token, std::min(position.offset, stored.stop_offset)});
+  KafkaPartition remaining = stored.WithStartOffset(next.offset);
+  remaining.continued_epoch = next.previous_epoch;
+  return remaining.ToInfo();
+}
+
+std::string GetTopicKey(const PartitionInfo& partition) {
+  const KafkaPartition stored = KafkaPartition::FromInfo(partition);
+  return stored.topic + "/" + FormatTopicId(stored.topic_id);
+}
+
+std::string GetLogKey(const PartitionInfo& partition) {
+  const KafkaPartition stored = KafkaPartition::FromInfo(partition);
+  return fmt::format("{}/{}/{}", GetTopicKey(partition), stored.partition, stored.truncation_count);
+}
+
+bool IsLogPartition(const PartitionInfo& partition) { return KafkaPartition::IsKafkaPartition(partition); }
 
 bool StartsAtGroupOffsets(const TableDefinition& table) {
   OptionReader options(table);

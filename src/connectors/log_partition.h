@@ -19,7 +19,19 @@ LogRange GetLogRange(const PartitionInfo& partition);
 // Returns `partition` with other bounds.
 PartitionInfo SelectLogRange(const PartitionInfo& partition, int64_t start_offset, int64_t stop_offset);
 
+// Returns what remains of `partition` for another job after a reader has reached `position`. A reader of the result
+// fails if the log before that position has been truncated since.
+PartitionInfo ContinueLogPartition(const PartitionInfo& partition, const ReadPosition& position);
+
+// Equal for the partitions of one topic, and different for a recreated topic or one of another cluster.
+std::string GetTopicKey(const PartitionInfo& partition);
+
+// Likewise for one partition of a topic, between two truncations. Unlike its name, that is the same in every table.
+std::string GetLogKey(const PartitionInfo& partition);
+
 // The other functions accept a table of any connector.
+
+bool IsLogPartition(const PartitionInfo& partition);
 
 bool StartsAtGroupOffsets(const TableDefinition& table);
 

@@ -1,6 +1,7 @@
 #include "replay/unread_input.h"
 
 #include <algorithm>
+#include <set>
 
 #include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
@@ -17,6 +18,7 @@ constexpr int64_t kWatermarkOffsetCount = 1024;
 
 struct SearchResult {
   std::optional<std::string> unread_record;
+  std::optional<std::string> lagging_partition;  // An uninterrupted job would still wait for its watermark.
   bool has_later_record = false;
 };
 
@@ -33,6 +35,7 @@ void SearchTable(const TableDefinition& table, const Source& source, const std::
   }
   const int64_t watermark_delay_ms = FindMaxWatermarkDelay(table).value_or(0);
   TableReader reader(table, source, {});
+  std::set<std::string> passed_partition_names;
   ScanOffsetRanges(source, partitions, ranges, /*thread_count=*/1, [&](const RecordChunk& chunk) {
     const SampledRows decoded = reader.DecodeChunk(chunk);
     for (size_t index = 0; index < decoded.entries.size(); ++index) {
@@ -41,37 +44,43 @@ void SearchTable(const TableDefinition& table, const Source& source, const std::
       const int64_t offset = GetOffset(decoded.entries[index].position);
       if (*event_time > max_event_time) {
         result.has_later_record = true;
-        if (*event_time - watermark_delay_ms >= max_event_time) return false;
       } else if (offset >= unread_offsets[chunk.partition_index]) {
         result.unread_record =
             fmt::format("table '{}', partition {} has the unread record at offset {}, whose event time can affect them",
                         table.name, partitions[chunk.partition_index].name, offset);
         return false;
       }
+      if (*event_time - watermark_delay_ms >= max_event_time) {
+        passed_partition_names.insert(partitions[chunk.partition_index].name);
+        return false;
+      }
     }
     return true;
   });
+  if (source.GetWatermarkOptions().idle_timeout_ms != 0) return;
+  // This omits the logs before a truncation, which get no further record.
+  for (const PartitionInfo& partition : source.GetOffsets()->AdvancePartitions(partitions, unread_offsets)) {
+    if (passed_partition_names.contains(partition.name)) continue;
+    result.lagging_partition = fmt::format(
+        "the watermark of table '{}', partition {} has not passed the boundary yet, so they can still get records. If "
+        "that partition is quiet, give the table a 'scan.watermark.idle-timeout'",
+        table.name, partition.name);
+    return;
+  }
 }
 
 }  // namespace
 
 std::optional<std::string> FindUnreadInput(const LogicalPlan& plan, const JobConnectors& connectors,
-                                           const std::map<int, std::vector<PartitionInfo>>& remaining_partitions) {
-  std::map<int, int64_t> lookaheads_ms;  // By table index.
-  for (const Query& query : plan.queries) {
-    for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
-      if (!table->event_time || !remaining_partitions.contains(table_index)) continue;
-      lookaheads_ms[table_index] = std::max(lookaheads_ms[table_index], ComputeLookahead(*query.root));
-    }
-  }
+                                           const std::vector<UnreadTable>& tables) {
   SearchResult result;
-  for (const auto& [table_index, lookahead_ms] : lookaheads_ms) {
-    const TableDefinition& table = *plan.tables[table_index];
-    SearchTable(table, *connectors.sources.at(table_index), remaining_partitions.at(table_index),
-                ComputeBoundaryWatermark(table, plan.window_end_bounds.after) + lookahead_ms, result);
+  for (const UnreadTable& unread : tables) {
+    const TableDefinition& table = *plan.tables[unread.table_index];
+    SearchTable(table, *connectors.sources.at(unread.table_index), unread.partitions,
+                ComputeBoundaryWatermark(table, plan.window_end_bounds.after) + unread.lookahead_ms, result);
     if (result.unread_record) return result.unread_record;
   }
-  if (result.has_later_record || lookaheads_ms.empty()) return std::nullopt;
+  if (result.has_later_record || tables.empty()) return result.lagging_partition;
   return "no record has passed the boundary yet, so they can still get records";
 }
 

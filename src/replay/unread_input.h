@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,10 +10,16 @@
 // the records after such a job's positions show whether it has read all those of the windows up to a boundary.
 namespace lockstep {
 
-// `remaining_partitions` are by table index of `plan`, and start at the earlier job's positions. Describes a record of
-// theirs that is not late and can affect a window up to the plan's 'lockstep.window-end.after', or says that none has
-// passed that time yet. Returns nothing if those windows are complete. Blocks.
+// What an earlier job has left of a table.
+struct UnreadTable {
+  int table_index = 0;                    // Of the plan that reads it now.
+  std::vector<PartitionInfo> partitions;  // They start at the earlier job's positions.
+  int64_t lookahead_ms = 0;               // The greatest ComputeLookahead of the earlier job's queries.
+};
+
+// Describes a record of `tables` that is not late and can affect a window up to the plan's 'lockstep.window-end.after',
+// or a partition that can still get one. Returns nothing if those windows are complete. Blocks.
 std::optional<std::string> FindUnreadInput(const LogicalPlan& plan, const JobConnectors& connectors,
-                                           const std::map<int, std::vector<PartitionInfo>>& remaining_partitions);
+                                           const std::vector<UnreadTable>& tables);
 
 }  // namespace lockstep

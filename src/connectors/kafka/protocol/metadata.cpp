@@ -10,6 +10,11 @@ TopicMetadata ReadTopic(WireReader& reader, const std::map<int32_t, BrokerAddres
   topic.error = KafkaError{reader.ReadInt16()};
   topic.name = reader.ReadString();
   topic.id = reader.ReadTopicId();
+  // Without ids, neither two topics nor a topic and its recreation could be told apart.
+  if (topic.error == KafkaError::kNone && topic.id == TopicId()) {
+    throw JobError("the brokers assign no id to topic '{}'; their 'inter.broker.protocol.version' must be at least 2.8",
+                   topic.name);
+  }
   topic.is_internal = reader.ReadInt8() != 0;
   std::map<int32_t, PartitionLeader> leaders;
   reader.ReadStructs([&] {

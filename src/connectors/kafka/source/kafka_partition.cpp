@@ -28,6 +28,7 @@ KafkaPartition KafkaPartition::FromInfo(const PartitionInfo& info) {
   if (reader.remaining().empty()) return partition;
   partition.truncation_count = reader.Read<int32_t>();
   partition.truncation_offset = reader.Read<int64_t>();
+  if (!reader.remaining().empty()) partition.continued_epoch = reader.Read<int32_t>();
   return partition;
 }
 
@@ -47,16 +48,19 @@ PartitionInfo KafkaPartition::ToInfo() const {
   writer.Write(stop_offset);
   writer.Write(generation);
   writer.Write(start_leader_epoch);
-  if (truncation_count == 0) return info;
+  if (truncation_count == 0 && !continued_epoch) return info;
   writer.Write(truncation_count);
   writer.Write(truncation_offset);
+  if (continued_epoch) writer.Write(*continued_epoch);
   return info;
 }
 
 KafkaPartition KafkaPartition::WithStartOffset(int64_t offset) const {
   KafkaPartition moved = *this;
   moved.start_offset = offset;
-  if (offset != start_offset) moved.start_leader_epoch = -1;
+  if (offset == start_offset) return moved;
+  moved.start_leader_epoch = -1;
+  moved.continued_epoch.reset();
   return moved;
 }
 
@@ -74,7 +78,8 @@ std::string MakeResumeToken(LogPosition begin, LogPosition end) {
 
 LogPosition ResolveReadPosition(const KafkaPartition& partition, const ReadPosition& position) {
   const int64_t offset = std::max(partition.start_offset, position.offset);
-  if (position.resume_token.empty()) return {offset};
+  if (position.resume_token.empty())
+    return {offset, offset == partition.start_offset ? partition.continued_epoch.value_or(-1) : -1};
   ByteReader reader(position.resume_token);
   std::array<LogPosition, 2> bounds;
   for (LogPosition& bound : bounds) {

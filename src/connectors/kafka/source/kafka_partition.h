@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string>
 
 #include "connectors/kafka/protocol/wire.h"
@@ -24,6 +25,8 @@ struct KafkaPartition {
   // The log after each accepted truncation is a partition of its own. The offset is that of the last truncation.
   int32_t truncation_count = 0;
   int64_t truncation_offset = 0;
+  // Only if an earlier job has read the log up to `start_offset`: LogPosition::previous_epoch there.
+  std::optional<int32_t> continued_epoch;
 
   static bool IsKafkaPartition(const PartitionInfo& info);
   static KafkaPartition FromInfo(const PartitionInfo& info);

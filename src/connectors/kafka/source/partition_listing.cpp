@@ -58,6 +58,21 @@ bool IsPartitionListed(const ClusterMetadata& metadata, const KafkaPartition& pa
   return topic != nullptr && topic->id == partition.topic_id;
 }
 
+// Release 0.4.0 also read from brokers that assigned no topic ids. Such a partition takes the id that its topic has
+// got.
+std::vector<PartitionInfo> AdoptTopicIds(std::vector<PartitionInfo> partitions, const ClusterMetadata& metadata) {
+  std::set<std::string> identified_topics;  // Their earlier partitions were accepted as deleted.
+  for (PartitionInfo& info : std::views::reverse(partitions)) {
+    KafkaPartition partition = KafkaPartition::FromInfo(info);
+    if (partition.topic_id != TopicId()) identified_topics.insert(partition.topic);
+    const TopicMetadata* topic = metadata.FindTopic(partition.topic);
+    if (topic == nullptr || identified_topics.contains(partition.topic)) continue;
+    partition.topic_id = topic->id;
+    info.descriptor = partition.ToInfo().descriptor;
+  }
+  return partitions;
+}
+
 // What a table has read of one topic.
 struct KnownTopic {
   int32_t partition_count = 0;
@@ -79,16 +94,49 @@ KnownTopics CheckKnownPartitions(const ClusterMetadata& metadata, const std::vec
   return topics;
 }
 
+// Returns the first of `earlier_partitions` that is a range of the same log as `partition`.
+std::optional<KafkaPartition> FindEarlierPartition(const KafkaPartition& partition,
+                                                   const std::vector<PartitionInfo>& earlier_partitions) {
+  for (const PartitionInfo& info : earlier_partitions) {
+    if (info.descriptor.empty()) continue;
+    KafkaPartition earlier = KafkaPartition::FromInfo(info);
+    if (earlier.topic == partition.topic && earlier.topic_id == partition.topic_id &&
+        earlier.partition == partition.partition) {
+      return earlier;
+    }
+  }
+  return std::nullopt;
+}
+
+// Whether the start of a first listing refers to the log after the truncation that begins `successor`. The position of
+// an earlier job does only if that job has read the log after this truncation, or after a later one.
+bool IsStartAfterTruncation(KafkaPartition successor, const std::vector<PartitionInfo>& earlier_partitions,
+                            const KafkaSkips& skips) {
+  const std::optional<KafkaPartition> earlier = FindEarlierPartition(successor, earlier_partitions);
+  if (!earlier || !earlier->continued_epoch) return true;
+  if (earlier->truncation_count == 0) return false;
+  for (std::optional<int64_t> offset = successor.truncation_offset; offset; ++successor.truncation_count) {
+    if (offset == earlier->truncation_offset) return true;
+    offset = skips.FindTruncationOffset(successor);
+  }
+  return false;
+}
+
 // Offsets never decrease within a partition, so the log after an accepted truncation is read as a new one.
 std::vector<PartitionInfo> AddTruncationSuccessors(std::vector<PartitionInfo> partitions, const KafkaSkips& skips,
-                                                   bool is_first_listing) {
+                                                   bool is_first_listing,
+                                                   const std::vector<PartitionInfo>& earlier_partitions = {}) {
   for (size_t index = 0; index < partitions.size(); ++index) {
     KafkaPartition successor = KafkaPartition::FromInfo(partitions[index]);
     const std::optional<int64_t> offset = skips.FindTruncationOffset(successor);
     if (!offset) continue;
     ++successor.truncation_count;
     successor.truncation_offset = *offset;
-    successor.start_offset = is_first_listing ? std::max(*offset, successor.start_offset) : *offset;
+    if (!is_first_listing || successor.start_offset < *offset ||
+        !IsStartAfterTruncation(successor, earlier_partitions, skips)) {
+      successor.start_offset = *offset;
+      successor.continued_epoch.reset();
+    }
     successor.start_leader_epoch = -1;
     const auto known = std::ranges::find(partitions, successor.GetName(), &PartitionInfo::name);
     if (known == partitions.end()) {
@@ -179,10 +227,10 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client, 
   }
   if (known.empty())
     return AddTruncationSuccessors(ListFirstPartitions(client, topics, earlier_partitions), skips_,
-                                   /*is_first_listing=*/true);
+                                   /*is_first_listing=*/true, earlier_partitions);
   for (const PartitionInfo& info : known) CheckTruncationEntry(KafkaPartition::FromInfo(info), skips_);
-  KnownTopics known_topics = CheckKnownPartitions(metadata, known, skips_);
-  std::vector<PartitionInfo> partitions = known;
+  std::vector<PartitionInfo> partitions = AdoptTopicIds(known, metadata);
+  KnownTopics known_topics = CheckKnownPartitions(metadata, partitions, skips_);
   if (IsBounded()) return partitions;
   bool has_live_topic = false;
   for (const TopicMetadata& topic : topics) {
@@ -212,6 +260,7 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client, 
 std::vector<PartitionInfo> PartitionLister::ListContinuingPartitions(
     KafkaClient& client, std::vector<PartitionInfo> earlier_partitions) const {
   const ClusterMetadata metadata = FetchTableMetadata(client, earlier_partitions);
+  earlier_partitions = AdoptTopicIds(std::move(earlier_partitions), metadata);
   CheckKnownPartitions(metadata, earlier_partitions, skips_);
   for (const TopicMetadata& topic : FindTopics(metadata)) {
     earlier_partitions.push_back({.name = KafkaPartition{.topic = topic.name}.GetName()});
@@ -257,6 +306,8 @@ std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(
     for (int32_t index = 0; index < std::ssize(topic.leaders); ++index) {
       KafkaPartition partition{topic.name, topic.id, index, start_offsets[index], stop_offsets[index]};
       if (partition.start_offset > 0) partition.start_leader_epoch = topic.leaders[index].epoch;
+      if (const std::optional<KafkaPartition> earlier = FindEarlierPartition(partition, earlier_partitions))
+        partition.continued_epoch = earlier->continued_epoch;
       partitions.emplace_back(partition.ToInfo()).weight =
           static_cast<double>(std::max<int64_t>(record_counts[index], 0));
     }

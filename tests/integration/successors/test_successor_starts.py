@@ -1,0 +1,164 @@
+"""Each record counts once across a job and its successor, or the successor is refused or fails."""
+
+import json
+import os
+
+import pytest
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver, Message
+from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, make_messages
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
+from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals
+
+pytestmark = pytest.mark.xdist_group("successor_starts")
+
+UNTIL, AFTER = (f"SET 'lockstep.window-end.{name}' = '2024-01-01 00:00:30';\n" for name in ("until", "after"))
+
+
+def run_in_sequence(directory, run_number, sql, expected_status=0):
+    """Runs the successor of the previous run, and returns its log."""
+    (directory / "job.sql").write_text(sql)
+    options = ["--store", f"store-{run_number}", *(["--predecessor", f"store-{run_number - 1}"] if run_number else [])]
+    return run_lockstep(directory, "run", "job.sql", *options, expected_status=expected_status, timeout=120).stderr
+
+
+def declare_id_table(name, options):
+    return f"CREATE TABLE {name} (id INT) WITH ({format_options(options)});\n"
+
+
+def format_copy(sink_name, table, directory_name):
+    sink = declare_id_table(sink_name, FILE_SINK | {"path": f"output/{directory_name}"})
+    return f"{sink}INSERT INTO {sink_name} SELECT id FROM {table};\n"
+
+
+def read_ids(directory, prefix):
+    rows = read_committed_rows(directory / "output")
+    return sorted(json.loads(row)["id"] for name in rows if name.startswith(prefix) for row in rows[name])
+
+
+def get_end_options(offset):
+    return {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": f"partition:0,offset:{offset}"}
+
+
+def format_windows(topic, directory_name, options=None):
+    sql = topic.declare_table(options=BOUNDED | (options or {}))
+    return sql + declare_sink("totals", directory_name) + format_insert("totals")
+
+
+@pytest.mark.parametrize("is_hinted", [True, False], ids=["changed_hint", "renamed_table"])
+def test_each_query_continues_at_the_end_of_its_own_table(is_hinted, kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    for run_number in range(2):
+        driver.produce(topic, make_messages(range(10 * run_number, 10 * run_number + 10)))
+        end = get_end_options(10 * run_number + 7)
+        sql = declare_id_table("events", source | BOUNDED) + declare_id_table(f"events_{run_number}", source | end)
+        table = f"events /*+ OPTIONS({format_options(end)}) */" if is_hinted else f"events_{run_number}"
+        sql += format_copy("recent", "events", f"recent-{run_number}")
+        if run_number == 1:
+            ambiguous_sql = sql + format_copy("renamed", table, "renamed")
+            assert "ended at different offsets" in run_in_sequence(tmp_path, 1, ambiguous_sql, REFUSED_STATUS)
+        run_in_sequence(tmp_path, run_number, sql + format_copy("settled", table, f"settled-{run_number}"))
+    assert read_ids(tmp_path, "recent") == list(range(20))
+    assert read_ids(tmp_path, "settled") == list(range(17))
+
+
+def test_a_successor_notices_a_truncation_below_the_end_of_its_predecessor(require_micromamba, tmp_path):
+    with KafkaCluster(tmp_path / "kafka") as kafka, KafkaDriver(kafka.get_bootstrap_servers()) as driver:
+        topic, events = create_topic(driver), EventTopic(kafka, driver)
+
+        def format_job(run_number, options=None):
+            source = get_table_options(kafka, topic) | BOUNDED | (options or {})
+            return declare_id_table("events", source) + format_copy("ids", "events", f"ids-{run_number}")
+
+        driver.produce(topic, make_messages(range(5)))
+        events.produce_seconds(range(20))
+        log_paths = [next((kafka.directory / f"node-0/{name}-0").glob("*.log")) for name in (topic, events.name)]
+        flushed_sizes = {path: path.stat().st_size for path in log_paths}
+        driver.produce(topic, make_messages(range(5, 8)))
+        events.produce_seconds(range(20, 25))
+        run_in_sequence(tmp_path, 0, format_job(0))
+        (tmp_path / "windows").mkdir()
+        run_in_sequence(tmp_path / "windows", 0, UNTIL + format_windows(events, "first"))
+        kafka.brokers[0].stop()
+        for path, size in flushed_sizes.items():
+            os.truncate(path, size)
+        kafka.start_all()
+        settings = {"client.id": "after-restart"}
+        driver.produce(topic, make_messages(range(100, 107)), settings)
+
+        assert "truncated to offset 5" in run_in_sequence(tmp_path, 1, format_job(1), FAILED_STATUS)
+        entry = {"scan.skip.truncations": f"{topic}-0:5"}
+        run_in_sequence(tmp_path, 1, format_job(1, entry))
+        # An entry that the predecessor has applied has no further effect.
+        for run_number, options in ((2, entry), (3, entry), (4, {})):
+            driver.produce(topic, make_messages([105 + run_number]), settings)
+            run_in_sequence(tmp_path, run_number, format_job(run_number, options))
+        assert read_ids(tmp_path, "ids") == [*range(8), *range(100, 110)]
+
+        times = [START_MS + 1000 * second for second in range(25, 45)]
+        driver.produce(events.name, [Message(json.dumps({"k": "a", "ms": time}), 0) for time in times], settings)
+        log = run_in_sequence(tmp_path / "windows", 1, AFTER + format_windows(events, "next"), REFUSED_STATUS)
+        assert "truncated to offset 20" in log
+
+
+def test_a_successor_at_a_boundary_needs_the_same_instant(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds(range(50))
+    run_in_sequence(tmp_path, 0, "SET 'table.local-time-zone' = 'UTC';\n" + UNTIL + format_windows(topic, "first"))
+    sql = AFTER + format_windows(topic, "next")
+    for zone in ("America/New_York", "Asia/Tokyo"):
+        log = run_in_sequence(tmp_path, 1, f"SET 'table.local-time-zone' = '{zone}';\n{sql}", REFUSED_STATUS)
+        assert "another 'table.local-time-zone'" in log
+    run_in_sequence(tmp_path, 1, f"SET 'table.local-time-zone' = 'Europe/London';\n{sql}")
+    assert read_totals(tmp_path, "next") == {30: 10, 40: 10}
+
+
+@pytest.mark.parametrize("has_new_topic", [False, True], ids=["new_partition", "new_topic"])
+def test_a_successor_at_a_boundary_searches_new_partitions(has_new_topic, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    options = {"topic": None, "topic-pattern": f"{topic.name}.*"}
+    topic.produce_seconds(range(25))
+    run_in_sequence(tmp_path, 0, UNTIL + format_windows(topic, "first", options))
+    topic.produce_seconds(range(30, 40))
+    if has_new_topic:
+        topic.name += "-next"
+        driver.create_topic(topic.name, 1)
+    else:
+        driver.grow_topic(topic.name, 2)
+    partition = 0 if has_new_topic else 1
+    topic.produce_seconds(range(25, 40), partition)
+    log = run_in_sequence(tmp_path, 1, AFTER + format_windows(topic, "next", options), REFUSED_STATUS)
+    assert f"partition {topic.name}-{partition} has the unread record at offset 0" in log
+
+
+def test_the_join_interval_of_the_predecessor_decides_which_records_it_needed(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+
+    def format_job(directory_name, interval_seconds):
+        join = (
+            "(SELECT a.k, a.ts FROM events a JOIN events b ON a.k = b.k "
+            f"AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '{interval_seconds}' SECOND)"
+        )
+        return format_windows(topic, directory_name).replace("TABLE events, ", f"{join}, ")
+
+    topic.produce_seconds(range(40))
+    run_in_sequence(tmp_path, 0, UNTIL + format_job("first", 20))
+    topic.produce_seconds(range(40, 70))
+    assert "unread record at offset 40" in run_in_sequence(tmp_path, 1, AFTER + format_job("next", 5), REFUSED_STATUS)
+
+
+@pytest.mark.parametrize("is_quiet", [False, True])
+def test_a_successor_at_a_boundary_waits_for_a_lagging_partition(is_quiet, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver, partition_count=2)
+    topic.produce_seconds(range(40))
+    topic.produce_seconds(range(25), partition=1)
+    run_in_sequence(tmp_path, 0, UNTIL + format_windows(topic, "first"))
+    sql = AFTER + format_windows(topic, "next")
+    assert f"partition {topic.name}-1 has not passed" in run_in_sequence(tmp_path, 1, sql, REFUSED_STATUS)
+    if is_quiet:
+        run_in_sequence(tmp_path, 1, AFTER + format_windows(topic, "next", {"scan.watermark.idle-timeout": "1 h"}))
+        assert read_totals(tmp_path, "next") == {30: 10}
+    else:
+        topic.produce_seconds(range(25, 40), partition=1)
+        assert "unread record at offset 25" in run_in_sequence(tmp_path, 1, sql, REFUSED_STATUS)
