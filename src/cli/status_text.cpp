@@ -28,6 +28,20 @@ std::string FormatTime(const Json& value) { return value.is_null() ? "-" : Forma
 
 std::string FormatRecordCount(const Json& value) { return value.is_null() ? "?" : value.dump(); }
 
+std::string FormatNextOffsetsText(const Json& entry) {
+  std::string text =
+      fmt::format("  next offsets: table '{}', topic '{}'", FormatText(entry["table"]), FormatText(entry["topic"]));
+  for (const Json& sink : entry.value("sinks", Json::array())) text += fmt::format(", sink '{}'", FormatText(sink));
+  if (!entry["specific_offsets"].is_null()) return fmt::format("{}: {}\n", text, FormatText(entry["specific_offsets"]));
+  std::vector<std::string> positions;
+  for (const Json& position : entry["positions"]) {
+    positions.push_back(
+        fmt::format("{} at offset {}{}", FormatText(position["partition"]), position["offset"].dump(),
+                    position["row_index"] == 0 ? "" : " after " + position["row_index"].dump() + " rows"));
+  }
+  return fmt::format("{}: none, because the job stopped inside a record: {}\n", text, fmt::join(positions, ", "));
+}
+
 std::string FormatHandoverText(const Json& job) {
   std::string text = job.value("role", "") == "trial" ? "  role: trial\n" : "";
   for (const auto& [key, label] : {std::pair("predecessor", "predecessor"), std::pair("successor", "retired by")}) {
@@ -37,8 +51,7 @@ std::string FormatHandoverText(const Json& job) {
     }
   }
   for (const Json& entry : job.value("next_offsets", Json::array())) {
-    text += fmt::format("  next offsets: table '{}', topic '{}': {}\n", FormatText(entry["table"]),
-                        FormatText(entry["topic"]), FormatText(entry["specific_offsets"]));
+    text += FormatNextOffsetsText(entry);
   }
   return text;
 }

@@ -7,6 +7,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
+#include "server/next_offsets.h"
 
 namespace lockstep {
 namespace {
@@ -164,21 +165,6 @@ void AddCheckpointedFigures(const JobStatus& status, const CheckpointSummary& ch
 
 Json FormatJobReference(const proto::JobReference& job) {
   return job.name().empty() ? Json() : Json{{"store", job.store_location()}, {"name", job.name()}};
-}
-
-Json FormatNextOffsets(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  Json entries = Json::array();
-  for (const auto& [table_index, source] : plan.connectors.sources) {
-    const std::shared_ptr<SourceOffsets> offsets = source->GetOffsets();
-    if (offsets == nullptr) continue;
-    const std::vector<PartitionInfo> remaining =
-        offsets->AdvancePartitions(GetPartitions(manifest, table_index), GetResumeOffsets(manifest, table_index));
-    for (const auto& [topic, text] : offsets->FormatStartOffsets(remaining)) {
-      entries.push_back(
-          {{"table", plan.logical_plan.tables[table_index]->name}, {"topic", topic}, {"specific_offsets", text}});
-    }
-  }
-  return entries;
 }
 
 Json FormatMove(const MoveStatus& move) {
