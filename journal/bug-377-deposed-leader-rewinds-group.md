@@ -21,4 +21,17 @@ for a member of the group or a transactional producer. Joining would block Flink
 
 **Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/consumer_groups/test_last_offset_commit.py`. In the fixed case, its proxy only selects the time of the signal.
 
-**Closed** by [handing jobs over through the store](handover-through-the-store.md), which removed the mechanism above.
+[Handing jobs over through the store](handover-through-the-store.md) has made successors independent of the group.
+
+## Still open for other consumers
+
+The tester of the remaining leads delayed one commit of a killed leader until another consumer had taken over the group and committed 150. The group then had offset 10.
+Both fences of Kafka were tried against a real broker, with librdkafka and a proxy that held the request:
+
+| Fence | Result |
+|---|---|
+| TxnOffsetCommit under a transactional id of the job | It fences: the held request failed, and the group kept 150. But it overwrote the offset of a group with a live member, 150 by 10, which Kafka refuses for a plain commit. And a transaction that was left open kept other consumers from fetching their offsets for 17 s, with a timeout of 10 s. It also needs a transaction log and a permission that a source lacks. |
+| Joining the group, and committing with its generation | While a member exists, a commit without one fails with UNKNOWN_MEMBER_ID. That is how Flink commits, so a killed leader would block it for a session timeout. |
+
+Either would trade a rare rewind for other harm to the same consumers, so neither was built into the product. A transaction with a check for members before it remains possible, as an option for brokers
+that permit it. `test_a_delayed_commit_does_not_overwrite_another_consumer` is expected to fail.

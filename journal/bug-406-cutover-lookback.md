@@ -27,3 +27,6 @@ records, and `verify --from` still replays such a query from its start unless th
 
 **Tests.** `tests/reference/lookback_test.cpp` runs 11 queries with and without the older records, at random boundaries and across both clock changes.
 `tests/integration/cutover/test_cutover_lookback.py` covers the commands.
+
+**Still open.** The search misses an older record whose event time is far in the future. Kafka indexes only its own timestamps, so nothing short of reading every retained record before the start finds one.
+That takes as long as the start at `earliest-offset` that the cutover avoids, and would block the admission for it. `test_a_cutover_finds_an_old_record_with_a_future_event_time` is expected to fail.

@@ -16,6 +16,7 @@
 #include "job_change/source_starts.h"
 #include "job_change/state_change_causes.h"
 #include "migration/identity_migration.h"
+#include "plan/lookback.h"
 #include "plan/result_bounds.h"
 #include "types/order_key.h"
 
@@ -104,16 +105,39 @@ void RefuseFlinkSavepoint(const LogicalPlan& plan) {
   }
 }
 
+// Until a checkpoint has read a table, its startup options can change without an edit of the queries that were added
+// over it. Their first windows were chosen for the earlier start.
+void CheckMovedStarts(const PhysicalPlan& plan, const proto::Manifest& saved, proto::Manifest& manifest) {
+  const auto has_moved = [&](int table_index) {
+    return IsUnread(manifest, table_index) && !HasSameStartOptions(saved.spec(), manifest.spec(), table_index);
+  };
+  LateStarts late_starts(plan, saved);
+  for (int index = 0; index < manifest.spec().queries_size(); ++index) {
+    const Query& query = plan.logical_plan.queries[index];
+    if (std::ranges::none_of(manifest.identity().queries(index).source_indexes(), has_moved) ||
+        late_starts.FindMinWindowStart({query}, /*continues_sink=*/false, /*is_switch=*/false) <=
+            manifest.spec().queries(index).min_window_start()) {
+      continue;
+    }
+    throw PlanError(query.location,
+                    "the first windows of the query of '{}' could be partial, because a table now starts later than "
+                    "when the query was added. Submit the job without that query, and then add it again; or set the "
+                    "table's option '{}' to 'true'",
+                    query.sink->name, kTrustStartKey);
+  }
+  late_starts.PinListings(manifest);
+}
+
 class JobChange {
  public:
   JobChange(const PhysicalPlan& plan, proto::Manifest& manifest)
       : plan_(plan), manifest_(manifest), saved_(manifest.identity()), current_(ComputePlanIdentity(plan)) {}
 
-  ChangeReport Apply(proto::JobSpec spec, bool has_failed, const AuditReader& read_audit) {
+  ChangeReport Apply(proto::JobSpec spec, bool has_failed, const AuditReader& read_audit,
+                     const proto::Manifest& checkpoint, LateStarts& late_starts) {
     CheckWindowEndBounds();
-    const ProgressList saved_progress = manifest_.progress();
     ChangeTables(spec);
-    ChangeReport report = ChangeQueries(plan_, saved_progress, has_failed, read_audit, spec, manifest_);
+    ChangeReport report = ChangeQueries(plan_, checkpoint, late_starts, has_failed, read_audit, spec, manifest_);
     *manifest_.mutable_spec() = std::move(spec);
     *manifest_.mutable_identity() = current_;
     return report;
@@ -304,9 +328,11 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   }
   if (is_drained) std::ranges::for_each(*manifest.mutable_pending(), &proto::PendingCheckpoint::clear_parts);
   const bool is_changed = FindDifference(manifest.identity(), identity).has_value();
+  const proto::Manifest checkpoint = manifest;
+  LateStarts late_starts(plan, checkpoint);
   ChangeReport report;
   try {
-    report = JobChange(plan, manifest).Apply(std::move(new_spec), has_failed, read_audit);
+    report = JobChange(plan, manifest).Apply(std::move(new_spec), has_failed, read_audit, checkpoint, late_starts);
   } catch (const PlanError& error) {
     throw PlanError(error.location(), "{}{}", error.what(), explanation);
   }
@@ -321,6 +347,8 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   // A migration may have adopted a changed option, with which the job then fails.
   if (is_changed || is_migrated) *manifest.mutable_before_change() = std::move(before_change);
   AssignSourceStarts(plan, manifest);
+  late_starts.PinListings(manifest);
+  if (!is_changed) CheckMovedStarts(plan, checkpoint, manifest);
   return is_changed ? report : ChangeReport{};
 }
 

@@ -64,8 +64,18 @@ std::vector<std::string> ListSharedHistoryKeys(const PhysicalPlan& plan, int ind
   return keys;
 }
 
-// Returns the most by which the event times of an input row and of a history operator's row that depends on it differ,
-// or std::nullopt if neither the operators nor a declared horizon bound that.
+// The saved query reads the same tables as `query`. Queries of different scopes can have different positions in them.
+bool HasPositionsOf(const Query& query, const proto::Manifest& manifest, int saved_index) {
+  const auto has_several_positions = [&](int table_index) { return HasSeveralScanModes(manifest, table_index); };
+  if (std::ranges::none_of(manifest.identity().queries(saved_index).source_indexes(), has_several_positions))
+    return true;
+  return !manifest.spec().plan().empty() &&
+         ComputeScanScope(*ReadStoredPlan(manifest.spec()).queries.at(saved_index).root) ==
+             ComputeScanScope(*query.root);
+}
+
+}  // namespace
+
 std::optional<int64_t> FindHistoryDuration(const LogicalNode& root) {
   int64_t duration_ms = 0;
   if (IsHistoryOperator(root)) {
@@ -92,18 +102,6 @@ LogicalNodePtr RemoveHistory(const LogicalNodePtr& root) {
     copy->operation = UnionNode{};
   return copy;
 }
-
-// The saved query reads the same tables as `query`. Queries of different scopes can have different positions in them.
-bool HasPositionsOf(const Query& query, const proto::Manifest& manifest, int saved_index) {
-  const auto has_several_positions = [&](int table_index) { return HasSeveralScanModes(manifest, table_index); };
-  if (std::ranges::none_of(manifest.identity().queries(saved_index).source_indexes(), has_several_positions))
-    return true;
-  return !manifest.spec().plan().empty() &&
-         ComputeScanScope(*ReadStoredPlan(manifest.spec()).queries.at(saved_index).root) ==
-             ComputeScanScope(*query.root);
-}
-
-}  // namespace
 
 QueryHistory FindQueryHistory(const PhysicalPlan& plan, const proto::PlanIdentity& current, int index,
                               const proto::Manifest& manifest, const std::vector<int>& saved_indexes, bool has_failed) {

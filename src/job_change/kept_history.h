@@ -17,6 +17,13 @@ struct QueryHistory {
   int64_t duration_ms = 0;                // See QueryRecord.history_duration_ms.
 };
 
+// Returns the most by which the event times of an input row and of a history operator's row that depends on it differ,
+// or std::nullopt if neither the operators nor a declared horizon bound that.
+std::optional<int64_t> FindHistoryDuration(const LogicalNode& root);
+
+// Returns the query with a union for each history operator.
+LogicalNodePtr RemoveHistory(const LogicalNodePtr& root);
+
 // Decides how the history operators of the new query with `index` start. `current` is the identity of `plan`, and
 // `saved_indexes` are those of its StateAdoption.
 QueryHistory FindQueryHistory(const PhysicalPlan& plan, const proto::PlanIdentity& current, int index,

@@ -67,17 +67,18 @@ bool HasStatelessWindows(const LogicalNode& node, int table_index, bool is_below
 
 class QueryChanges {
  public:
-  QueryChanges(const PhysicalPlan& plan, const ProgressList& saved_progress, bool has_failed,
+  QueryChanges(const PhysicalPlan& plan, const proto::Manifest& checkpoint, LateStarts& late_starts, bool has_failed,
                const AuditReader& read_audit, proto::JobSpec& spec, proto::Manifest& manifest)
       : plan_(plan),
-        saved_progress_(saved_progress),
+        saved_progress_(checkpoint.progress()),
+        late_starts_(late_starts),
         has_failed_(has_failed),
         read_audit_(read_audit),
         spec_(spec),
         manifest_(manifest),
         saved_(manifest.identity()),
         current_(ComputePlanIdentity(plan)),
-        adoption_(MatchSavedQueries(plan, current_, manifest, saved_progress, has_failed)),
+        adoption_(MatchSavedQueries(plan, current_, manifest, saved_progress_, has_failed)),
         saved_indexes_(adoption_.saved_indexes) {}
 
   ChangeReport Apply() {
@@ -341,7 +342,8 @@ class QueryChanges {
       const std::vector<WindowSpec> windows = ListResultWindows(*plan_.logical_plan.queries[index].root);
       std::ranges::copy(windows, std::back_inserter(all_windows));
       if (saved_indexes_[index] == kNewQuery) {
-        min_time = std::max({min_time, FindMinWindowStart(index), FindStartAfterMarker(index)});
+        min_time = std::max({min_time, FindMinWindowStart(index), FindStartAfterOmittedRows(index, /*is_switch=*/true),
+                             FindStartAfterMarker(index)});
         continue;
       }
       const int64_t watermark = FindMaxQueryWatermark(manifest_, saved_progress_, saved_indexes_[index]);
@@ -555,6 +557,11 @@ class QueryChanges {
     return FindFirstCompleteWindowStart(*new_part.root, max_event_times);
   }
 
+  int64_t FindStartAfterOmittedRows(int index, bool is_switch) const {
+    return late_starts_.FindMinWindowStart(histories_.at(index), is_switch || !ListPredecessors(index).empty(),
+                                           is_switch);
+  }
+
   // No watermark bounds the rows between the ordered positions and the unordered ones, at which the query starts.
   void CheckWindowsAreBounded(int index) const {
     const Query& query = plan_.logical_plan.queries[index];
@@ -653,6 +660,8 @@ class QueryChanges {
     int64_t min_window_start = switch_time ? *switch_time : FindMinWindowStart(index);
     const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
     if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
+    if (!switch_time)
+      min_window_start = std::max(min_window_start, FindStartAfterOmittedRows(index, /*is_switch=*/false));
     min_window_start = std::max(min_window_start, FindStartAfterMarker(index));
     if (!switch_time) {
       RecordGap(sink_index, predecessors.empty() ? kMinWatermark : predecessors.back().complete_watermark(),
@@ -742,6 +751,7 @@ class QueryChanges {
 
   const PhysicalPlan& plan_;
   const ProgressList& saved_progress_;
+  LateStarts& late_starts_;
   const bool has_failed_;
   const AuditReader& read_audit_;
   std::map<int, std::vector<OutlierRange>> outliers_;  // By table index, listed on first use.
@@ -756,9 +766,10 @@ class QueryChanges {
 
 }  // namespace
 
-ChangeReport ChangeQueries(const PhysicalPlan& plan, const ProgressList& saved_progress, bool has_failed,
-                           const AuditReader& read_audit, proto::JobSpec& spec, proto::Manifest& manifest) {
-  return QueryChanges(plan, saved_progress, has_failed, read_audit, spec, manifest).Apply();
+ChangeReport ChangeQueries(const PhysicalPlan& plan, const proto::Manifest& checkpoint, LateStarts& late_starts,
+                           bool has_failed, const AuditReader& read_audit, proto::JobSpec& spec,
+                           proto::Manifest& manifest) {
+  return QueryChanges(plan, checkpoint, late_starts, has_failed, read_audit, spec, manifest).Apply();
 }
 
 std::vector<OutputGap> ListOutputGaps(const proto::JobSpec& spec, const std::set<int>& table_indexes) {

@@ -199,6 +199,12 @@ bool IsUnread(const proto::Manifest& manifest, int table_index) {
                                                              &proto::TablePartitions::table_index) == 0;
 }
 
+bool HasSameStartOptions(const proto::JobSpec& left, const proto::JobSpec& right, int table_index) {
+  const auto first = std::ranges::find(left.start_hashes(), table_index, &proto::TableHash::table_index);
+  const auto second = std::ranges::find(right.start_hashes(), table_index, &proto::TableHash::table_index);
+  return first == left.start_hashes().end() || second == right.start_hashes().end() || first->hash() == second->hash();
+}
+
 void SaveFirstListings(const PhysicalPlan& plan, proto::Manifest& manifest) {
   for (const proto::TablePartitions& table : manifest.tables()) {
     if (!IsUnread(manifest, table.table_index())) continue;
@@ -234,6 +240,21 @@ void AssignSourceStarts(const PhysicalPlan& plan, proto::Manifest& manifest) {
     } else if (manifest.checkpoint_id() != 0 && StartsAtGroupOffsets(table)) {
       InheritGroupStart(table, *source, manifest);
     }
+  }
+}
+
+std::vector<PartitionInfo> ListSourceStart(const PhysicalPlan& plan, const proto::Manifest& checkpoint,
+                                           int table_index) {
+  proto::Manifest changed = checkpoint;
+  *changed.mutable_before_change() = GetCheckpointedJob(checkpoint);
+  AssignSourceStarts(plan, changed);
+  if (std::vector<PartitionInfo> partitions = GetPartitions(changed, table_index); !partitions.empty())
+    return partitions;
+  const TableDefinition& table = *plan.logical_plan.tables[table_index];
+  try {
+    return plan.connectors.ListPartitions(table, {});
+  } catch (const JobError& error) {
+    throw PlanError(table.location, "{}", error.what());
   }
 }
 

@@ -1,6 +1,7 @@
 #include "replay/omitted_input.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
@@ -25,19 +26,66 @@ struct TimedRow {
 
 class OmittedInputSearch {
  public:
-  OmittedInputSearch(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions,
-                     int64_t min_event_time)
+  OmittedInputSearch(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions)
       : table_(table),
         source_(source),
         partitions_(partitions),
-        min_event_time_(min_event_time),
-        min_watermark_(min_event_time - FindMaxWatermarkDelay(table).value_or(0)),
+        watermark_delay_ms_(FindMaxWatermarkDelay(table).value_or(0)),
         retained_ranges_(source.GetRetention()->ListRetainedRanges(partitions)),
         reader_(table, source, {}) {}
 
-  // `end_offsets` are by partition index. The search goes back from them in blocks of doubling size.
-  std::optional<OmittedInput> SearchBefore(std::map<int, int64_t> end_offsets) {
-    std::map<int, OffsetRange> exhausted_logs;  // The search has reached their start, which is above offset 0.
+  // `end_offsets` are by partition index, here and below.
+  std::optional<OmittedInput> FindRequiredRow(std::map<int, int64_t> end_offsets, int64_t min_event_time) {
+    min_event_time_ = min_event_time;
+    std::optional<OmittedInput> omitted;
+    const auto exhausted_logs = SearchBefore(std::move(end_offsets), [&](int partition_index, const TimedRow& row) {
+      omitted = DescribeOmittedRow(partition_index, row);
+      return false;
+    });
+    return omitted ? omitted : FindExpiredInput(exhausted_logs);
+  }
+
+  std::optional<OmittedRows> FindLatestRow(std::map<int, int64_t> end_offsets) {
+    min_event_time_ = kMinWatermark / 2;
+    std::optional<OmittedRows> omitted;
+    const auto exhausted_logs = SearchBefore(std::move(end_offsets), [&](int partition_index, const TimedRow& row) {
+      omitted = {row.event_time, /*is_retained=*/true, DescribeRow(partition_index, row)};
+      min_event_time_ = row.event_time + 1;
+      return true;
+    });
+    for (const auto& [index, rows] : ReadLeadingRows(exhausted_logs)) {
+      if (rows.empty()) continue;
+      // A deleted record that is later by more than the delay would have made this row late.
+      const int64_t max_event_time = FindFirstPunctualRow(rows).event_time + watermark_delay_ms_;
+      if (!omitted) {
+        omitted = {.description = fmt::format("the broker has deleted those of partition {} before offset {}",
+                                              partitions_[index].name, exhausted_logs.at(index).begin)};
+      }
+      omitted->max_event_time = std::max(omitted->max_event_time, max_event_time);
+    }
+    return omitted;
+  }
+
+ private:
+  // The least that a required record gives its partition.
+  int64_t GetMinWatermark() const { return min_event_time_ - watermark_delay_ms_; }
+
+  // The first of the leading `rows` of a log, unless its Kafka timestamp leaves open whether it is late.
+  const TimedRow& FindFirstPunctualRow(const std::vector<TimedRow>& rows) const {
+    const TimedRow& first = rows.front();
+    if (first.append_timestamp != kNoAppendTimestamp &&
+        first.append_timestamp <= first.event_time + watermark_delay_ms_)
+      return first;
+    return *std::ranges::max_element(rows.begin(), rows.begin() + std::min(rows.size(), kLeadingRowCount), {},
+                                     &TimedRow::event_time);
+  }
+
+  // Goes back from `end_offsets` in blocks of doubling size, and passes the latest row of a block to `accept_row` if it
+  // has at least `min_event_time_`. Ends if that returns false. Returns the logs whose start, which is above offset 0,
+  // it has reached.
+  std::map<int, OffsetRange> SearchBefore(std::map<int, int64_t> end_offsets,
+                                          const std::function<bool(int, const TimedRow&)>& accept_row) {
+    std::map<int, OffsetRange> exhausted_logs;
     for (int64_t offset_count = kFirstBlockOffsetCount; !end_offsets.empty(); offset_count *= 2) {
       std::map<int, OffsetRange> blocks;
       for (const auto& [index, end_offset] : end_offsets) {
@@ -45,22 +93,22 @@ class OmittedInputSearch {
         blocks[index] = {std::max(end - offset_count, retained_ranges_[index].begin), end};
       }
       const std::map<int, TimedRow> latest_rows = FindLatestRows(blocks);
+      for (const auto& [index, row] : latest_rows) {
+        if (row.event_time >= min_event_time_ && !accept_row(index, row)) return {};
+      }
       end_offsets.clear();
       for (const auto& [index, block] : blocks) {
         const auto latest = latest_rows.find(index);
-        const bool has_row = latest != latest_rows.end();
-        if (has_row && latest->second.event_time >= min_event_time_) return DescribeOmittedRow(index, latest->second);
         if (block.begin == retained_ranges_[index].begin) {
           if (block.begin > 0) exhausted_logs[index] = retained_ranges_[index];
-        } else if (!has_row || latest->second.event_time >= min_watermark_) {
+        } else if (latest == latest_rows.end() || latest->second.event_time >= GetMinWatermark()) {
           end_offsets[index] = block.begin;
         }
       }
     }
-    return FindExpiredInput(exhausted_logs);
+    return exhausted_logs;
   }
 
- private:
   std::vector<TimedRow> DecodeRows(const RecordChunk& chunk) {
     const SampledRows decoded = reader_.DecodeChunk(chunk);
     std::vector<TimedRow> rows;
@@ -88,22 +136,27 @@ class OmittedInputSearch {
     return latest_rows;
   }
 
-  // The deleted records are older than required if the first retained one is, unless that one is late. Its Kafka
-  // timestamp or the rows after it must show that it is not.
-  std::optional<OmittedInput> FindExpiredInput(const std::map<int, OffsetRange>& logs) {
+  std::map<int, std::vector<TimedRow>> ReadLeadingRows(const std::map<int, OffsetRange>& logs) {
     std::map<int, std::vector<TimedRow>> leading_rows;
     ScanOffsetRanges(source_, partitions_, logs, /*thread_count=*/1, [&](const RecordChunk& chunk) {
       std::vector<TimedRow>& rows = leading_rows[chunk.partition_index];
       std::ranges::copy(DecodeRows(chunk), std::back_inserter(rows));
       return rows.size() < kLeadingRowCount;
     });
-    const auto is_old = [&](const TimedRow& row) { return row.event_time < min_watermark_; };
+    return leading_rows;
+  }
+
+  // The deleted records are older than required if the first retained one is, unless that one is late. Its Kafka
+  // timestamp or the rows after it must show that it is not.
+  std::optional<OmittedInput> FindExpiredInput(const std::map<int, OffsetRange>& logs) {
+    std::map<int, std::vector<TimedRow>> leading_rows = ReadLeadingRows(logs);
+    const auto is_old = [&](const TimedRow& row) { return row.event_time < GetMinWatermark(); };
     for (const auto& [index, log] : logs) {
       const std::vector<TimedRow>& rows = leading_rows[index];
       const auto old_row_count = static_cast<size_t>(std::ranges::find_if_not(rows, is_old) - rows.begin());
       const int64_t append_timestamp = old_row_count > 0 ? rows.front().append_timestamp : kNoAppendTimestamp;
       if (old_row_count >= kLeadingRowCount) continue;
-      if (append_timestamp != kNoAppendTimestamp && append_timestamp < min_watermark_) continue;
+      if (append_timestamp != kNoAppendTimestamp && append_timestamp < GetMinWatermark()) continue;
       return OmittedInput{
           fmt::format("{}, and the broker has deleted those of partition {} before offset {}, which may include some",
                       DescribeRequirement(), partitions_[index].name, log.begin),
@@ -114,11 +167,15 @@ class OmittedInputSearch {
     return std::nullopt;
   }
 
-  OmittedInput DescribeOmittedRow(int partition_index, const TimedRow& row) const {
+  std::string DescribeRow(int partition_index, const TimedRow& row) const {
     const PartitionInfo& partition = partitions_[partition_index];
-    return {fmt::format("{}, but partition {} starts at offset {}, and the record at offset {} has the event time {}",
-                        DescribeRequirement(), partition.name, GetLogRange(partition).start_offset, row.offset,
-                        FormatEventTime(row.event_time)),
+    return fmt::format("partition {} starts at offset {}, and the record at offset {} has the event time {}",
+                       partition.name, GetLogRange(partition).start_offset, row.offset,
+                       FormatEventTime(row.event_time));
+  }
+
+  OmittedInput DescribeOmittedRow(int partition_index, const TimedRow& row) const {
+    return {fmt::format("{}, but {}", DescribeRequirement(), DescribeRow(partition_index, row)),
             fmt::format("Move the table's 'scan.startup.*' back, or set its option '{}' to 'true' to omit such records",
                         kTrustStartKey)};
   }
@@ -138,22 +195,43 @@ class OmittedInputSearch {
   const TableDefinition& table_;
   const Source& source_;
   const std::vector<PartitionInfo>& partitions_;
-  int64_t min_event_time_;
-  int64_t min_watermark_;  // The least that a required record gives its partition.
+  const int64_t watermark_delay_ms_;
+  int64_t min_event_time_ = 0;  // Of the rows that are searched for.
   std::vector<OffsetRange> retained_ranges_;
   TableReader reader_;
 };
 
-}  // namespace
-
-std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
-                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time) {
-  if (!source.GetRetention() || !table.event_time || OptionReader(table).GetBool(kTrustStartKey, false)) return {};
+// Returns by partition index the starts that omit records.
+std::map<int, int64_t> ListLateStarts(const std::vector<PartitionInfo>& partitions) {
   std::map<int, int64_t> start_offsets;
   for (int index = 0; index < std::ssize(partitions); ++index) {
     const LogRange partition = GetLogRange(partitions[index]);
     if (partition.start_offset > partition.truncation_offset) start_offsets[index] = partition.start_offset;
   }
+  return start_offsets;
+}
+
+}  // namespace
+
+bool ChecksStartOffsets(const TableDefinition& table, const Source& source) {
+  return source.GetRetention() && table.event_time && !OptionReader(table).GetBool(kTrustStartKey, false);
+}
+
+std::optional<OmittedRows> FindLatestOmittedRows(const TableDefinition& table, const Source& source,
+                                                 const std::vector<PartitionInfo>& partitions) {
+  std::map<int, int64_t> start_offsets = ListLateStarts(partitions);
+  if (start_offsets.empty()) return std::nullopt;
+  try {
+    return OmittedInputSearch(table, source, partitions).FindLatestRow(std::move(start_offsets));
+  } catch (const JobError& error) {
+    return OmittedRows{kMaxWatermark, /*is_retained=*/true, fmt::format("they cannot be checked: {}", error.what())};
+  }
+}
+
+std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
+                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time) {
+  if (!ChecksStartOffsets(table, source)) return {};
+  std::map<int, int64_t> start_offsets = ListLateStarts(partitions);
   if (start_offsets.empty()) return std::nullopt;
   if (min_event_time == kMinWatermark) {
     const auto [index, offset] = *start_offsets.begin();
@@ -165,7 +243,7 @@ std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const
         "between duplicates, or the age of the oldest version in use"};
   }
   try {
-    return OmittedInputSearch(table, source, partitions, min_event_time).SearchBefore(std::move(start_offsets));
+    return OmittedInputSearch(table, source, partitions).FindRequiredRow(std::move(start_offsets), min_event_time);
   } catch (const JobError& error) {
     return OmittedInput{
         fmt::format("the records around the start of table '{}' cannot be checked: {}", table.name, error.what()),

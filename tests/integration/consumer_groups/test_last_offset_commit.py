@@ -5,14 +5,16 @@ import threading
 import time
 
 import pytest
+from background_process import RunningJob
 from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_kafka_proxy
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from kafka_jobs import BOUNDED, create_topic, describe_group, get_table_options, make_messages, read_file_ids, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 from server_process import wait_until
-from successor_jobs import assert_successor_repeats_no_record, create_source
+from successor_jobs import assert_successor_repeats_no_record, create_source, run_until_id
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
@@ -65,6 +67,35 @@ def test_a_deposed_leader_does_not_rewind_the_successor(paused_api_key, last_sig
             expected_offsets = {"table": "events", "topic": topic, "specific_offsets": "partition:0,offset:20"}
             assert get_status(tmp_path, "job")["next_offsets"] == [expected_offsets]
             assert_successor_repeats_no_record(tmp_path, driver, topic)
+
+
+@mark_known_bug(377)
+def test_a_delayed_commit_does_not_overwrite_another_consumer(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    is_held, is_released, is_answered = (threading.Event() for _ in range(3))
+
+    def handle_request(api_key, _frame, forward):
+        if api_key != OFFSET_COMMIT or is_held.is_set():
+            return forward()
+        is_held.set()
+        is_released.wait()
+        response = forward()
+        is_answered.set()
+        return response
+
+    with run_kafka_proxy(kafka, handle_request):
+        try:
+            with RunningJob(tmp_path) as job:  # Leaving the block kills it.
+                job.wait_until(is_held.is_set, "an offset commit")
+            driver.produce(topic, make_messages(range(10, 20)))
+            run_until_id(tmp_path, 19)
+            driver.produce(topic, make_messages(range(20, 30)))
+            driver.commit_offset(topic, topic, 0, 30)
+        finally:
+            is_released.set()
+        wait_until(is_answered.is_set, "the response to the delayed commit")
+    assert describe_group(kafka, topic) == {0: (30, 0)}
 
 
 @pytest.mark.parametrize("has_outage", [False, True])

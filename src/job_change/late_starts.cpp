@@ -1,0 +1,81 @@
+#include "job_change/late_starts.h"
+
+#include <absl/time/clock.h>
+
+#include <algorithm>
+
+#include "checkpoint/manifest.h"
+#include "job_change/source_starts.h"
+#include "plan/lookback.h"
+#include "plan/result_bounds.h"
+#include "types/calendar.h"
+
+namespace lockstep {
+namespace {
+
+// The rows that a partition has read bound the earlier ones once they are as many as FindLatestOmittedRows examines.
+constexpr uint64_t kBoundingRowCount = 1024;
+
+bool HasOrderedPositions(const proto::Manifest& manifest, int table_index) {
+  return std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {
+    return progress.table_index() == table_index && progress.is_ordered();
+  });
+}
+
+// A query that waited for the windows after such a time would emit nothing. A local time is less than a day ahead.
+bool IsFarFuture(int64_t event_time) { return event_time > absl::ToUnixMillis(absl::Now()) + kMillisPerDay; }
+
+}  // namespace
+
+int64_t LateStarts::FindMinWindowStart(const QueryHistory& history, bool continues_sink, bool is_switch) {
+  const Query& query = history.new_part;
+  const bool has_history = !CanJoinRunningJob(*query.root);
+  if (has_history && EmitsRowsAtOnce(*query.root)) return kMinWatermark;
+  const LogicalNodePtr windows = has_history ? RemoveHistory(query.root) : query.root;
+  const bool has_bounded_windows = CanJoinRunningJob(*windows);
+  const std::optional<int64_t> duration_ms = has_history ? FindHistoryDuration(*query.root) : history.duration_ms;
+  std::map<int, int64_t> max_event_times;
+  for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
+    if (is_switch && !HasOrderedPositions(checkpoint_, table_index)) continue;
+    if (has_bounded_windows && FindFirstCompleteWindowStart(*windows, {{table_index, 0}}) == kMinWatermark) continue;
+    const std::optional<OmittedRows>& rows = FindOmittedRows(*table);
+    if (!rows) continue;
+    // If they have expired, a new sink gets the history that any new job would have.
+    if (IsFarFuture(rows->max_event_time) ||
+        ((!duration_ms || !has_bounded_windows) && (rows->is_retained || continues_sink))) {
+      throw PlanError(query.location,
+                      "any window of this query could be partial, because it can depend on the records before the "
+                      "start of table '{}': {}. Move the table's 'scan.startup.*' back, {}or set its option '{}' to "
+                      "'true' to omit those records",
+                      table->name, rows->description,
+                      duration_ms ? "" : fmt::format("bound the history with '{}', ", kHistoryHorizonKey),
+                      kTrustStartKey);
+    }
+    max_event_times[table_index] = rows->max_event_time + duration_ms.value_or(0);
+  }
+  return has_bounded_windows ? FindFirstCompleteWindowStart(*windows, max_event_times) : kMinWatermark;
+}
+
+void LateStarts::PinListings(proto::Manifest& manifest) const {
+  for (const auto& [table_index, partitions] : new_listings_) SetPartitions(manifest, table_index, partitions);
+}
+
+const std::optional<OmittedRows>& LateStarts::FindOmittedRows(const TableDefinition& table) {
+  const int table_index = table.table_index;
+  const auto [entry, is_new] = omitted_rows_.try_emplace(table_index);
+  const Source& source = *plan_.connectors.sources.at(table_index);
+  if (!is_new || !ChecksStartOffsets(table, source)) return entry->second;
+  if (IsUnread(checkpoint_, table_index)) {
+    new_listings_[table_index] = ListSourceStart(plan_, checkpoint_, table_index);
+    return entry->second = FindLatestOmittedRows(table, source, new_listings_[table_index]);
+  }
+  std::vector<PartitionInfo> partitions = GetPartitions(checkpoint_, table_index);
+  for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
+    if (progress.table_index() == table_index && progress.is_ordered() && progress.row_count() >= kBoundingRowCount)
+      partitions.at(progress.partition_index()) = {};
+  }
+  std::erase_if(partitions, [](const PartitionInfo& partition) { return partition.descriptor.empty(); });
+  return entry->second = FindLatestOmittedRows(table, source, partitions);
+}
+
+}  // namespace lockstep

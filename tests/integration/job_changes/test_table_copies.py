@@ -1,0 +1,85 @@
+"""A query that moves to another table of its topic, or is added over one, counts each record once or leaves a gap."""
+
+import pytest
+from lockstep_command import REFUSED_STATUS, run_lockstep
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
+
+pytestmark = pytest.mark.xdist_group("table_copies")
+
+LATEST = {"scan.startup.mode": "latest-offset"}
+UNIQUE_VIEW = (
+    "CREATE VIEW unique_events AS SELECT k, ts FROM "
+    "(SELECT *, ROW_NUMBER() OVER (PARTITION BY ms ORDER BY ts) AS row_num FROM events_copy) WHERE row_num = 1;\n"
+)
+
+
+@pytest.fixture
+def topic(kafka, driver):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds(range(27))
+    return topic
+
+
+def preview_edit(directory, sql, *arguments, expected_status=0):
+    (directory / "job.sql").write_text(sql)
+    result = run_lockstep(directory, "run", "job.sql", "--dry-run", *arguments, expected_status=expected_status)
+    return result.stdout + result.stderr
+
+
+def start_window_job(topic, directory):
+    sql = topic.declare_table() + declare_sink("totals") + format_insert("totals")
+    run_until_window(directory, sql, "totals", 10)
+    return sql
+
+
+@pytest.mark.parametrize("has_expired", [False, True], ids=["latest_offset", "expired_records"])
+def test_a_query_over_a_late_table_omits_its_partial_window(has_expired, topic, driver, tmp_path):
+    sql = start_window_job(topic, tmp_path)
+    if has_expired:
+        driver.delete_records(topic.name, 0, 23)
+    sql += topic.declare_table("events_copy", {} if has_expired else LATEST)
+    sql += declare_sink("added") + format_insert("added", "events_copy")
+    log = run_until_window(tmp_path, sql, "totals", 10, "--allow-changes")
+    topic.produce_seconds(range(27, 55))
+    run_until_window(tmp_path, sql, "added", 40)
+    assert read_totals(tmp_path, "added") == {30: 10, 40: 10}
+    assert "sink.gaps.acknowledged-until" in log
+    run_lockstep(tmp_path, "verify", "job.sql", "--sink", "added")
+
+
+def test_a_far_future_record_before_the_start_does_not_stall_a_query(topic, tmp_path):
+    sql = start_window_job(topic, tmp_path)
+    topic.produce_seconds([500 * 365 * 24 * 3600])
+    sql += topic.declare_table("events_copy", LATEST) + declare_sink("added") + format_insert("added", "events_copy")
+    assert "record at offset 27" in preview_edit(tmp_path, sql, expected_status=REFUSED_STATUS)
+
+
+def test_a_deduplication_over_a_late_table_needs_a_horizon(topic, tmp_path):
+    sql = start_window_job(topic, tmp_path)
+    query = UNIQUE_VIEW + declare_sink("added") + format_insert("added", "unique_events")
+    late_sql = sql + topic.declare_table("events_copy", LATEST) + query
+    assert "record at offset 26" in preview_edit(tmp_path, late_sql, expected_status=REFUSED_STATUS)
+    sql += topic.declare_table("events_copy", LATEST | {"scan.history.horizon": "5 s"}) + query
+    run_until_window(tmp_path, sql, "totals", 10, "--allow-changes")
+    topic.produce_seconds(range(27, 55))
+    run_until_window(tmp_path, sql, "added", 40)
+    assert read_totals(tmp_path, "added") == {40: 10}
+
+
+@pytest.mark.parametrize("old_seconds", [[], [5]], ids=["no_row", "straggler"])
+def test_a_switch_to_a_late_table_with_positions_keeps_each_window_whole(old_seconds, topic, tmp_path):
+    def format_job(table):
+        sql = topic.declare_table() + topic.declare_table("events_copy", LATEST) + declare_sink("totals")
+        sql += format_insert("totals", table) + declare_sink("sums") + format_insert("sums", total="SUM(price)")
+        sql += declare_sink("maxima") + format_insert("maxima", "events_copy", "MAX(price)")
+        return sql.replace("INTERVAL '1' SECOND", "INTERVAL '15' SECOND")
+
+    first_sql = topic.declare_table().replace("'1' SECOND", "'15' SECOND") + declare_sink("totals")
+    run_until_window(tmp_path, first_sql + format_insert("totals"), "totals", 0)
+    run_until_window(tmp_path, format_job("events"), "totals", 0, "--allow-changes")
+    topic.produce_seconds(old_seconds)
+    run_until_window(tmp_path, format_job("events"), "totals", 0)
+    run_until_window(tmp_path, format_job("events_copy"), "totals", 0, "--allow-changes", "--open-windows", "finish")
+    topic.produce_seconds(range(27, 70))
+    run_until_window(tmp_path, format_job("events_copy"), "totals", 40)
+    assert read_totals(tmp_path, "totals") == dict.fromkeys(range(0, 50, 10), 10)
