@@ -8,11 +8,11 @@
 #include <set>
 
 #include "audit/predecessor_trails.h"
-#include "audit/record_spool.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/expired_audit.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/storage_id.h"
+#include "common/record_spool.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/line_staging.h"
 

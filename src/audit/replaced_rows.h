@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "audit/record_spool.h"
+#include "common/record_spool.h"
 #include "connectors/sink.h"
 #include "connectors/sink_reader.h"
 #include "reference/driver/row_comparison.h"

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "checkpoint/checkpoint.pb.h"
 
@@ -34,19 +35,31 @@ inline std::map<int, std::set<int>> GroupTablesByDestination(const proto::JobRec
   return groups;
 }
 
-inline void AddSinkLocation(uint64_t location_hash, uint64_t destination_id, proto::JobSpec& spec) {
-  for (const proto::SinkLocation& location : spec.sink_locations()) {
-    if (location.location_hash() == location_hash && location.destination_id() == destination_id) return;
-  }
-  proto::SinkLocation& location = *spec.add_sink_locations();
-  location.set_location_hash(location_hash);
-  location.set_destination_id(destination_id);
-}
+// The destination of a sink table, as far as its server has identified it. The location hash alone cannot: it omits the
+// server's address, which may change, and one destination has several spellings.
+struct SinkIdentity {
+  uint64_t location_hash = 0;
+  // The server's answer, which is kUnclaimedId if it has none yet. Empty if it was not asked. Up to release 0.4.0, a
+  // checkpoint only tells all the destinations to which the hash has led.
+  std::vector<uint64_t> destination_ids;
+};
 
-// Whether two location hashes are equal, or are of two spellings of one destination.
+inline constexpr uint64_t kUnclaimedId = 0;
+
+// Records that the options of the sink `table` lead to `destination_id`.
+void RecordSinkDestination(const proto::PlanIdentity::Table& table, uint64_t destination_id, proto::JobSpec& spec);
+
+SinkIdentity IdentifySink(const proto::JobSpec& spec, const proto::PlanIdentity::Table& table);
+SinkIdentity IdentifySink(const proto::JobSpec& spec, const proto::RemovedQuery& query);
+
+// Only if a server has not answered, or both destinations are unclaimed, do the location hashes decide.
+bool IsSameDestination(const SinkIdentity& left, const SinkIdentity& right);
+
+// Whether two location hashes are equal, or are of two spellings of one destination. Equal names on two servers count
+// too.
 inline bool IsSameLocation(const proto::JobSpec& spec, uint64_t left_hash, uint64_t right_hash) {
   for (const proto::SinkLocation& left : spec.sink_locations()) {
-    if (left.location_hash() != left_hash) continue;
+    if (left.location_hash() != left_hash || left.destination_id() == kUnclaimedId) continue;
     for (const proto::SinkLocation& right : spec.sink_locations()) {
       if (right.location_hash() == right_hash && right.destination_id() == left.destination_id()) return true;
     }

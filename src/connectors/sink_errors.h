@@ -35,6 +35,13 @@ inline JobError MakeUnclaimedOutputError(std::string_view destination, std::stri
       destination, job_id);
 }
 
+inline JobError MakeOtherDestinationError(std::string_view destination) {
+  return JobError(
+      "{} is not the destination that this sink has written, but another one of the job, so their rows would be mixed; "
+      "restore the sink's 'url', 'properties.bootstrap.servers' or directory",
+      destination);
+}
+
 inline JobError MakeMissingClaimError(std::string_view destination) {
   return JobError(
       "{} was deleted or replaced since the job started, so it is unknown which rows are published; restore it, or "

@@ -87,7 +87,8 @@ class SinkReader {
   // Returns the first visible payload, if there is one, of each partition whose oldest rows were deleted.
   virtual std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const { return {}; }
 
-  // Returns the ClaimedDestination::id of a claimed destination whose location has several spellings.
+  // Returns the ClaimedDestination::id that the server has for the destination, if any. A sink whose claim has an id
+  // overrides it.
   virtual std::optional<uint64_t> ReadDestinationId() const { return std::nullopt; }
 
   // For a destination without a path: returns a URL that names it. Performs no I/O.

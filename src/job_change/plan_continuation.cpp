@@ -1,8 +1,10 @@
 #include "job_change/plan_continuation.h"
 
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/sink_destinations.h"
 #include "checkpoint/stored_message.h"
 #include "checkpoint/stored_plan.h"
+#include "connectors/sink_reader.h"
 #include "job_change/table_ids.h"
 #include "migration/earlier_aggregate_forms.h"
 #include "migration/job_conversion.h"
@@ -58,8 +60,14 @@ PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Ma
   }
   const LogicalPlan stored_plan =
       saved.spec().plan().empty() ? ReconstructTables(saved.spec(), submitted, identity) : ReadStoredPlan(saved.spec());
+  const auto has_other_destination = [&](int table_index, TableId saved_id) {
+    const SinkIdentity sink = IdentifySink(saved.spec(), GetTable(identity, saved_id));
+    if (sink.destination_ids.empty()) return false;
+    const std::optional<uint64_t> id = submitted_plan.connectors.sinks.at(table_index)->GetReader().ReadDestinationId();
+    return !IsSameDestination(sink, {sink.location_hash, {id.value_or(kUnclaimedId)}});
+  };
   const std::vector<TableAssignment> assignments =
-      AssignTableIds(submitted, ComputePlanIdentity(submitted_plan), stored_plan, identity);
+      AssignTableIds(submitted, ComputePlanIdentity(submitted_plan), stored_plan, identity, has_other_destination);
   LogicalPlan plan = AssignTables(submitted, assignments);
   KeepUnchangedPlans(stored_plan, plan);
   if (PrecedesThirdRelease(saved.spec())) RestoreEarlierAggregateForms(identity, plan);

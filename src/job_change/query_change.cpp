@@ -237,12 +237,13 @@ class QueryChanges {
     }
   }
 
-  bool HasDestination(int sink_index, int saved_sink_index, uint64_t location_hash) const {
-    return lockstep::HasDestination(plan_, current_, spec_, sink_index, saved_sink_index, location_hash);
+  bool HasDestination(int sink_index, const Identity::Table& other) const {
+    return lockstep::HasDestination(plan_, current_, spec_, sink_index, other.table_index(),
+                                    IdentifySink(spec_, other));
   }
 
   bool HasDestinationOf(int sink_index, const proto::RemovedQuery& query) const {
-    return HasDestination(sink_index, query.sink_index(), query.sink_location_hash());
+    return lockstep::HasDestination(plan_, current_, spec_, sink_index, query.sink_index(), IdentifySink(spec_, query));
   }
 
   // Returns the removed queries that wrote to the destination of the query with `index`, oldest first.
@@ -265,7 +266,9 @@ class QueryChanges {
     const Identity::Query& query = saved_.queries(saved_index);
     proto::RemovedQuery& removed = *spec_.add_removed_queries();
     removed.set_sink_index(query.sink_index());
-    removed.set_sink_location_hash(GetTable(saved_, query.sink_index()).location_hash());
+    const SinkIdentity sink_identity = IdentifySink(spec_, GetTable(saved_, query.sink_index()));
+    removed.set_sink_location_hash(sink_identity.location_hash);
+    removed.mutable_destination_ids()->Add(sink_identity.destination_ids.begin(), sink_identity.destination_ids.end());
     removed.set_complete_watermark(GetSavedWatermark(manifest_, saved_index));
     removed.set_max_watermark(FindMaxQueryWatermark(manifest_, manifest_.progress(), saved_index));
     // Unordered positions have no watermark, so such rows may have any event time.
@@ -331,7 +334,7 @@ class QueryChanges {
     for (int index = 0; index < current_.queries_size(); ++index) {
       const int other_index = current_.queries(index).sink_index();
       if ((saved_indexes_[index] == kNewQuery || StartsSwitch(index)) &&
-          HasDestination(sink_index, other_index, GetTable(current_, other_index).location_hash())) {
+          HasDestination(sink_index, GetTable(current_, other_index))) {
         indexes.push_back(index);
       }
     }
@@ -397,7 +400,7 @@ class QueryChanges {
     std::map<uint64_t, int64_t> watermarks;  // By the checkpoint at which the queries started.
     for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
       const Identity::Table& saved_sink = GetTable(saved_, saved_.queries(saved_index).sink_index());
-      if (!HasDestination(sink_index, saved_sink.table_index(), saved_sink.location_hash())) continue;
+      if (!HasDestination(sink_index, saved_sink)) continue;
       int64_t& watermark =
           watermarks.try_emplace(GetSavedRecord(saved_index).start_checkpoint_id(), kMaxWatermark).first->second;
       watermark = std::min(watermark, GetSavedWatermark(manifest_, saved_index));

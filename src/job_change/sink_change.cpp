@@ -43,7 +43,8 @@ void CheckOutputIsSkipped(const PhysicalPlan& plan, const proto::PlanIdentity& c
       saved.name());
   for (const Table& table : current.tables()) {
     // Its completeness marker would pass the discarded rows.
-    if (!IsWritten(current, table) || !IsSameLocation(manifest.spec(), table.location_hash(), saved.location_hash()))
+    if (!IsWritten(current, table) ||
+        !IsSameDestination(IdentifySink(manifest.spec(), table), IdentifySink(manifest.spec(), saved)))
       continue;
     throw PlanError(
         "{}. If the destination is lost or refuses the job, also move or remove table '{}', which writes it", refusal,
@@ -99,9 +100,8 @@ void ResolveNewSinkLocations(const PhysicalPlan& plan, const proto::PlanIdentity
   const bool resolves_all = manifest.spec().sink_locations().empty() && FindDifference(manifest.identity(), current);
   for (const Table& table : current.tables()) {
     if (!(resolves_all ? IsWritten(current, table) : is_new_sink(table))) continue;
-    if (const std::optional<uint64_t> id =
-            plan.connectors.sinks.at(table.table_index())->GetReader().ReadDestinationId())
-      AddSinkLocation(table.location_hash(), *id, *manifest.mutable_spec());
+    const std::optional<uint64_t> id = plan.connectors.sinks.at(table.table_index())->GetReader().ReadDestinationId();
+    if (id || is_new_sink(table)) RecordSinkDestination(table, id.value_or(kUnclaimedId), *manifest.mutable_spec());
   }
 }
 
@@ -141,8 +141,8 @@ std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const pro
 }
 
 bool HasDestination(const PhysicalPlan& plan, const proto::PlanIdentity& current, const proto::JobSpec& spec,
-                    int sink_index, int other_index, uint64_t other_location_hash) {
-  return IsSameLocation(spec, other_location_hash, GetTable(current, sink_index).location_hash()) &&
+                    int sink_index, int other_index, const SinkIdentity& other) {
+  return IsSameDestination(other, IdentifySink(spec, GetTable(current, sink_index))) &&
          (GetConnectorTraits(*plan.logical_plan.tables[sink_index]).has_location || other_index == sink_index);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "checkpoint/checkpoint.pb.h"
+#include "checkpoint/sink_destinations.h"
 #include "physical/physical_plan.h"
 
 // A sink's location, name or file header changes only if all its output is visible. For a rolling sink that takes a
@@ -23,7 +24,7 @@ void RecordFileHeaders(const PhysicalPlan& plan, proto::JobSpec& spec);
 std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const proto::PlanIdentity& current,
                                              const proto::Manifest& manifest);
 
-// Adds to the manifest's spec the destination of each sink that the job gains, if it is already claimed. Blocks.
+// Adds to the manifest's spec the destination of each sink that the job gains. Blocks.
 void ResolveNewSinkLocations(const PhysicalPlan& plan, const proto::PlanIdentity& current, proto::Manifest& manifest);
 
 // Returns the names of the sinks of `saved` that are moved or removed in `current`.
@@ -35,8 +36,8 @@ bool IsNewSink(const proto::Manifest& manifest, int table_index);
 // Throws PlanError for a new sink that does not suit its unbounded input. `manifest` must have the identity of `plan`.
 void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifest);
 
-// Whether the sink of `plan` with `sink_index` writes where the one with `other_index` and `other_location_hash` does.
+// Whether the sink of `plan` with `sink_index` writes where the one with `other_index` and `other` does.
 bool HasDestination(const PhysicalPlan& plan, const proto::PlanIdentity& current, const proto::JobSpec& spec,
-                    int sink_index, int other_index, uint64_t other_location_hash);
+                    int sink_index, int other_index, const SinkIdentity& other);
 
 }  // namespace lockstep

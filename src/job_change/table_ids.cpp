@@ -87,8 +87,11 @@ bool AreOnlyWritten(const TableTraits& table, const TableTraits& saved) {
 class TableIdAssigner {
  public:
   TableIdAssigner(const LogicalPlan& plan, const Identity& submitted, const LogicalPlan& saved_plan,
-                  const Identity& saved)
-      : plan_(plan), tables_(ListTableTraits(plan, submitted)), saved_tables_(ListTableTraits(saved_plan, saved)) {
+                  const Identity& saved, const DestinationTest& has_other_destination)
+      : plan_(plan),
+        has_other_destination_(has_other_destination),
+        tables_(ListTableTraits(plan, submitted)),
+        saved_tables_(ListTableTraits(saved_plan, saved)) {
     for (const TableTraits& table : tables_) unassigned_tables_.push_back(&table);
     for (const TableTraits& table : saved_tables_) {
       free_tables_.push_back(&table);
@@ -122,8 +125,9 @@ class TableIdAssigner {
   // their declarations.
   void MatchTables(const auto&... conditions) {
     unassigned_tables_.remove_if([&](const TableTraits* table) {
-      const auto match = std::ranges::find_if(
-          free_tables_, [&](const TableTraits* saved) { return (conditions(*table, *saved) && ...); });
+      const auto match = std::ranges::find_if(free_tables_, [&](const TableTraits* saved) {
+        return (conditions(*table, *saved) && ...) && !IsOnOtherServer(*table, *saved);
+      });
       if (match == free_tables_.end()) return false;
       const TableId id = (*match)->definition->table_index;
       assignments_[id].declaration_index = table->definition->declaration_index;
@@ -131,6 +135,13 @@ class TableIdAssigner {
       free_tables_.erase(match);
       return true;
     });
+  }
+
+  // Two sinks with one table name or topic on different servers are no rename of each other.
+  bool IsOnOtherServer(const TableTraits& table, const TableTraits& saved) const {
+    return HasSameLocation(table, saved) && AreOnlyWritten(table, saved) && !kSameDeclaredName(table, saved) &&
+           !kSameName(table, saved) &&
+           has_other_destination_(table.definition->table_index, saved.definition->table_index);
   }
 
   // Several tables can have one declared name and one location. Then their queries tell them apart.
@@ -221,6 +232,7 @@ class TableIdAssigner {
   }
 
   const LogicalPlan& plan_;
+  const DestinationTest& has_other_destination_;
   std::vector<TableTraits> tables_;              // By their index in `plan_`.
   const std::vector<TableTraits> saved_tables_;  // By id.
   std::list<const TableTraits*> unassigned_tables_;
@@ -232,8 +244,9 @@ class TableIdAssigner {
 }  // namespace
 
 std::vector<TableAssignment> AssignTableIds(const LogicalPlan& submitted_plan, const proto::PlanIdentity& submitted,
-                                            const LogicalPlan& saved_plan, const proto::PlanIdentity& saved) {
-  return TableIdAssigner(submitted_plan, submitted, saved_plan, saved).AssignIds();
+                                            const LogicalPlan& saved_plan, const proto::PlanIdentity& saved,
+                                            const DestinationTest& has_other_destination) {
+  return TableIdAssigner(submitted_plan, submitted, saved_plan, saved, has_other_destination).AssignIds();
 }
 
 void CheckSourceOrder(const LogicalPlan& plan, const proto::PlanIdentity& saved) {

@@ -64,7 +64,8 @@ class OutgoingVersions {
   bool CanSwitchDestination(int sink_index) const {
     const auto has_destination = [&](const Identity& identity, int index) {
       const Identity::Table& other = GetTable(identity, identity.queries(index).sink_index());
-      return HasDestination(plan_, current_, saved_.spec(), sink_index, other.table_index(), other.location_hash());
+      return HasDestination(plan_, current_, saved_.spec(), sink_index, other.table_index(),
+                            IdentifySink(saved_.spec(), other));
     };
     std::vector<WindowSpec> windows;
     std::set<int> replaced_sink_indexes;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "audit/record_spool.h"
+#include "common/record_spool.h"
 #include "formats/record_decoder.h"
 #include "plan/partition_keys.h"
 #include "reference/stateful_operator.h"

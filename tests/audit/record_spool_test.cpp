@@ -1,4 +1,4 @@
-#include "audit/record_spool.h"
+#include "common/record_spool.h"
 
 #include <gtest/gtest.h>
 

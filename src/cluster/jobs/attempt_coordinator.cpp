@@ -15,6 +15,7 @@
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
 #include "cluster/publishing/output_gathering.h"
+#include "cluster/publishing/published_units.h"
 #include "cluster/publishing/sink_layouts.h"
 
 namespace lockstep {
@@ -96,6 +97,8 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
     writer_barrier_.HandleRequest(report.commit_request());
     ReleaseWriters();
   } else if (report.has_publish_progress()) {
+    // The log entry that releases their output, or that ends the job, then has these units.
+    MergePublishedUnits(report.publish_progress().published_units(), *GetRecord().mutable_published_units());
     tracker_.HandleProgress(node_index, report.publish_progress());
     ReleaseWriters();
     if (GetPublishedCheckpointId() >= restored_checkpoint_id_ && std::exchange(awaits_restored_output_, false))

@@ -95,7 +95,7 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   }
   for (const proto::PlanIdentity::Table& table : manifest.identity().tables()) {
     if (const std::optional<uint64_t> id = FindDestinationId(record, table.table_index()))
-      AddSinkLocation(table.location_hash(), *id, *manifest.mutable_spec());
+      RecordSinkDestination(table, *id, *manifest.mutable_spec());
   }
   manifest.set_is_final(parts.front().is_final());
   manifest.set_pauses_input(previous.pauses_input() && std::ranges::any_of(parts, &proto::PartSaved::has_due_results));

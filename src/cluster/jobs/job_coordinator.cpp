@@ -348,7 +348,9 @@ void JobCoordinator::HandleFailure(const proto::Failure& failure) {
   const bool has_never_started = GetRecord().shard_count() == 0;
   const bool lacks_spill_disks = failure.kind() == proto::Failure::SPILL_DISK_ERROR && view_ &&
                                  std::ranges::all_of(view_->members(), &proto::Member::has_read_only_spill_directory);
-  const bool has_wrong_credential = has_never_started && failure.kind() == proto::Failure::AUTHENTICATION_ERROR;
+  // A schema registry is first contacted within an attempt.
+  const bool has_no_checkpoint = has_never_started || (job_.manifest != nullptr && job_.manifest->checkpoint_id() == 0);
+  const bool has_wrong_credential = has_no_checkpoint && failure.kind() == proto::Failure::AUTHENTICATION_ERROR;
   if (!IsTransient(failure) || lacks_spill_disks || has_wrong_credential ||
       (has_never_started && context_.environment.GetMonotonicTime() - creation_time_ > kFirstStartTimeout)) {
     return EndJob(proto::JobRecord::FAILED, failure.message());

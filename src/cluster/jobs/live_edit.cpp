@@ -12,6 +12,7 @@
 #include "checkpoint/table_snapshots.h"
 #include "cluster/backoff.h"
 #include "cluster/jobs/partition_discovery.h"
+#include "connectors/sink_errors.h"
 #include "connectors/sink_reader.h"
 #include "job_change/job_edit.h"
 
@@ -51,14 +52,19 @@ void ValidateWrittenSinks(const JobStatus& job, ValidatedEdit& edit) {
   for (const proto::PlanIdentity::Table& table : edit.manifest->identity().tables()) {
     const auto sink = edit.plan->connectors.sinks.find(table.table_index());
     if (sink == edit.plan->connectors.sinks.end()) continue;
+    const SinkIdentity identity = IdentifySink(edit.manifest->spec(), table);
     for (const proto::PlanIdentity::Table& running : job.manifest->identity().tables()) {
       const std::optional<uint64_t> id = FindDestinationId(job.record, running.table_index());
-      if (!id || !IsSameLocation(edit.manifest->spec(), running.location_hash(), table.location_hash())) continue;
+      if (!id || !IsSameDestination({running.location_hash(), {*id}}, identity)) continue;
+      // Up to release 0.4.0, a checkpoint does not tell which of several destinations is the table's.
+      if (identity.destination_ids.size() > 1 && running.table_index() != table.table_index()) continue;
       proto::SinkDestination& destination = *edit.written_sinks.add_destinations();
       destination.set_table_index(table.table_index());
       destination.set_id(*id);
       if (job.has_attempt && !IsSinkUnchanged(*edit.plan->logical_plan.tables[table.table_index()], *job.plan)) {
         sink->second->GetReader().ReadCompleteness(job.record.job_id());
+        if (sink->second->GetReader().ReadDestinationId().value_or(*id) != *id)
+          throw MakeOtherDestinationError(fmt::format("the new location of sink `{}`", table.name()));
         EraseIf(edit.kept_claims, [&](const proto::SinkDestination& claim) { return claim.id() == *id; });
       }
       break;

@@ -71,6 +71,7 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
       job_id_(job.job_id()),
       history_(GetAttemptHistory(job, *manifest)),
       baselines_(ComputeMarkerBaselines(*plan_, job, *manifest)),
+      published_units_(job.published_units()),
       confirm_ownership_(CreateOwnershipCheck(context.store, context.environment, job)),
       environment_(context.environment),
       manifest_(std::move(manifest)),
@@ -81,6 +82,7 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
   for (const int id : GetDestinations(*plan_)) {
     groups[id].insert(id);
     destinations_.push_back({id, std::vector<uint64_t>(node_count), groups[id]});
+    destinations_.back().claimed_id = FindDestinationId(job, id);
     if (id >= 0) destinations_.back().gaps = ListGaps(destinations_.back());
   }
 }
@@ -98,6 +100,7 @@ std::vector<OutputGap> CompletenessTracker::ListGaps(const Destination& sink) co
 
 void CompletenessTracker::HandleProgress(int node_index, const proto::PublishProgress& progress) {
   if (progress.checkpoint_ids_size() != std::ssize(destinations_)) return;
+  MergePublishedUnits(progress.published_units(), published_units_);
   for (int index = 0; index < progress.checkpoint_ids_size(); ++index) {
     Destination& destination = destinations_[index];
     destination.node_checkpoint_ids[node_index] = progress.checkpoint_ids(index);
@@ -162,7 +165,8 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
                                .watermark_limit = FindWatermarkLimit(sink.gaps),
                                .wall_time_ms = environment_.GetWallTimeMs(),
                                .is_last = position.second,
-                               .confirm_ownership = confirm_ownership_};
+                               .confirm_ownership = confirm_ownership_,
+                               .published_units = DecodePublishedUnits(published_units_, sink.claimed_id)};
   const CompletenessMarker marker{.job_id = job_id_,
                                   .checkpoint_id = output.checkpoint_id,
                                   .output_watermark = watermarks.output_watermark,
@@ -170,7 +174,8 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
                                   .history = history_,
                                   .baseline = baselines_.at(sink.destination_id),
                                   .confirm_ownership = confirm_ownership_,
-                                  .trailing_row_limit = watermarks.watermark};
+                                  .trailing_row_limit = watermarks.watermark,
+                                  .published_units = output.published_units};
 
   sink.is_writing = true;
   const Task finish_write = [this, &sink] {

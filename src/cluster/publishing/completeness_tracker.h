@@ -8,6 +8,7 @@
 
 #include "checkpoint/query_records.h"
 #include "cluster/node_context.h"
+#include "cluster/publishing/published_units.h"
 #include "connectors/completeness_marker.h"
 
 namespace lockstep {
@@ -54,6 +55,7 @@ class CompletenessTracker {
     std::pair<uint64_t, bool> finalized_position;  // The checkpoint id and is_last of the last FinalizeOutput.
     bool is_writing = false;
     int failure_count = 0;
+    std::optional<uint64_t> claimed_id;  // See FindDestinationId.
   };
 
   std::vector<OutputGap> ListGaps(const Destination& sink) const;
@@ -65,6 +67,7 @@ class CompletenessTracker {
   std::string job_id_;
   CheckpointHistory history_;
   std::map<int, MarkerBaseline> baselines_;  // By table index.
+  PublishedUnits published_units_;
   Task confirm_ownership_;
   Environment& environment_;
   bool is_draining_ = false;

@@ -15,6 +15,7 @@
 #include "cluster/backoff.h"
 #include "cluster/publishing/marker_baselines.h"
 #include "cluster/publishing/ownership_check.h"
+#include "cluster/publishing/published_units.h"
 #include "cluster/publishing/publisher_assignment.h"
 #include "cluster/publishing/stored_progress.h"
 #include "connectors/sink_committer.h"
@@ -214,6 +215,8 @@ proto::PublishProgress OutputPublisher::GetProgress(uint64_t committed_checkpoin
   for (const auto& [destination_id, destination] : destinations_) {
     const std::deque<QueuedUnit>& units = destination.units;
     progress.add_checkpoint_ids(units.empty() ? queued_id : units.front().checkpoint_id - 1);
+    for (const auto& [shard_index, unit] : destination.last_units)
+      *progress.add_published_units() = EncodePublishedUnit(unit);
   }
   return progress;
 }
@@ -268,14 +271,16 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
                                             shard_index);
   }
   const Sink& sink = *plan_->connectors.sinks.at(destination_id);
-  const PublisherOptions options{.job_id = job_.job_id(),
-                                 .shard_index = shard_index,
-                                 .confirm_ownership = confirm_ownership_,
-                                 .history = history_,
-                                 .destination_id = FindDestinationId(job_, destination_id),
-                                 .is_s3_endpoint_confirmed = context_.options.has_s3_store,
-                                 .stop_token = stop_source_.get_token(),
-                                 .baseline = baselines_.at(destination_id)};
+  const PublisherOptions options{
+      .job_id = job_.job_id(),
+      .shard_index = shard_index,
+      .confirm_ownership = confirm_ownership_,
+      .history = history_,
+      .destination_id = FindDestinationId(job_, destination_id),
+      .is_s3_endpoint_confirmed = context_.options.has_s3_store,
+      .stop_token = stop_source_.get_token(),
+      .baseline = baselines_.at(destination_id),
+      .published_units = DecodePublishedUnits(job_.published_units(), FindDestinationId(job_, destination_id))};
   publisher = sink.GetProperties().needs_stored_progress
                   ? CreateStoredProgressPublisher(sink.GetCommitter().CreatePublisher(options), context_.store,
                                                   *plan_->logical_plan.tables[destination_id],
@@ -326,8 +331,10 @@ void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_b
         unit.writer_index = queued.table_number;
         unit.receipt = receipt;
         publisher->Publish(unit);
+        return publisher->GetLastUnit();
       },
-      [this, destination_id, &destination, release_bytes] {
+      [this, destination_id, &destination, release_bytes](const std::optional<PublishedUnit>& last_unit) {
+        if (last_unit) destination.last_units[last_unit->shard_index] = *last_unit;
         destination.failure_count = 0;
         destination.units.pop_front();
         --unit_count_;

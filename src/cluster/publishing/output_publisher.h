@@ -71,6 +71,7 @@ class OutputPublisher {
     bool is_partitioned = false;
     std::deque<QueuedUnit> units;                              // The first is being published.
     std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
+    std::map<int, PublishedUnit> last_units;                   // Likewise. See SinkPublisher::GetLastUnit.
     std::set<int> shared_table_indexes;                        // The sinks with the same directory or topic.
     int failure_count = 0;
     std::string last_error;  // Valid while `failure_count` is positive.

@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "checkpoint/history.h"
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/sink_destinations.h"
 #include "cluster/publishing/marker_baselines.h"
+#include "cluster/publishing/published_units.h"
 #include "connectors/sink_committer.h"
 #include "connectors/sink_errors.h"
 #include "job_change/sink_change.h"
@@ -25,6 +28,16 @@ void CheckUpdatedKeys(const PhysicalPlan& plan, const std::map<int, ClaimedDesti
   } catch (const PlanError& error) {
     throw JobError("{}", error.what());
   }
+}
+
+// Returns the destination that the sink has had at the manifest's checkpoint, if that is known.
+std::optional<uint64_t> FindWrittenDestination(const proto::JobRecord& job, const proto::Manifest& manifest,
+                                               int table_index) {
+  const std::vector<uint64_t> ids =
+      IdentifySink(manifest.spec(), GetTable(manifest.identity(), table_index)).destination_ids;
+  if (ids.size() == 1) return ids.front();
+  const std::optional<uint64_t> claimed_id = FindDestinationId(job, table_index);
+  return std::ranges::count(ids, claimed_id) != 0 ? claimed_id : std::nullopt;
 }
 
 }  // namespace
@@ -64,14 +77,18 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
   for (const auto& [table_index, sink] : plan->connectors.sinks) {
     if (destinations_.contains(table_index)) continue;
     const SinkClaim claim{job.job_id(), GetSavedHistory(*manifest), IsNewSink(*manifest, table_index),
-                          context_.random()};
+                          context_.random(),
+                          DecodePublishedUnits(job.published_units(), FindDestinationId(job, table_index))};
+    const std::optional<uint64_t> expected_id =
+        claim.is_new ? std::nullopt : FindWrittenDestination(job, *manifest, table_index);
     const auto result = std::make_shared<ClaimedDestination>();
     const Task record_result = scope_.Guard([this, table_index, result] {
       destinations_[table_index] = *result;
       is_direct_by_table_[table_index] = result->merged_format.empty();
     });
-    tasks.emplace_back([sink, claim, result, executor = context_.executor, record_result] {
+    tasks.emplace_back([sink, claim, expected_id, result, executor = context_.executor, record_result] {
       *result = sink->GetCommitter().Claim(claim);
+      if (expected_id && result->id != expected_id) throw MakeOtherDestinationError(result->description);
       executor->Post(record_result);
     });
   }

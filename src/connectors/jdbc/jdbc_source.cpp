@@ -3,6 +3,7 @@
 
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/jdbc/copy_format.h"
+#include "connectors/jdbc/event_time_sorter.h"
 #include "connectors/jdbc/jdbc_connector.h"
 #include "connectors/jdbc/server_comparisons.h"
 #include "connectors/table_snapshot.h"
@@ -173,13 +174,16 @@ class JdbcSource final : public Source {
                                ComputeLayoutHash(options_.columns));
     const std::string statement =
         fmt::format("COPY ({} WHERE {} {}) TO STDOUT", table.FormatSelect(), scan_condition_, FormatOrderClause(table));
+    std::optional<EventTimeSorter> sorter;
+    if (table_->event_time && table_->event_time->kind != Expression::Kind::kColumn) sorter.emplace(*table_);
     connection.CopyOut(statement, [&](std::string_view line) {
       if (line.size() > kMaxRecordSize) {
         throw JobError("a row of {} is larger than the limit of {} MiB", options_.description, kMaxRecordSize >> 20);
       }
-      writer.AppendLine(line);
+      sorter ? sorter->AddLine(line) : writer.AppendLine(line);
     });
     connection.ExecuteStatement("ROLLBACK");
+    if (sorter) std::move(*sorter).Finish([&](std::string_view line) { writer.AppendLine(line); });
     return std::move(writer).FinishSnapshot(comparisons);
   }
 

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "common/authentication_error.h"
 #include "common/error.h"
@@ -23,6 +24,7 @@ constexpr std::chrono::milliseconds kStopPollInterval = 100ms;
 constexpr std::chrono::seconds kConnectTimeout = 40s;
 constexpr std::chrono::seconds kFailoverTimeout = 10s;  // If there is another server to try.
 constexpr size_t kMaxMessageSize = 2000;                // The server quotes a rejected value in full.
+constexpr int kMaxFullServerRetryCount = 8;
 constexpr size_t kCopyMessageSize = 64 << 10;
 
 // A commit must be durable when it returns, and each statement must see the transactions that have committed before it.
@@ -37,6 +39,20 @@ constexpr char kConfigureSession[] =
     "WHERE name = 'statement_timeout' AND current_setting('statement_timeout') <> '0' "
     "AND current_setting('lock_timeout') = '0')";
 
+// Whether a quarter of the server's, the user's and the database's connection limit is still free.
+constexpr char kTestFreeConnections[] =
+    "SELECT count(datid) * 4 <= current_setting('max_connections')::bigint * 3 "
+    "AND count(*) FILTER (WHERE usename = session_user) * 4 <= ALL "
+    "(SELECT rolconnlimit::bigint * 3 FROM pg_roles WHERE rolname = session_user AND rolconnlimit >= 0) "
+    "AND count(*) FILTER (WHERE datname = current_database()) * 4 <= ALL "
+    "(SELECT datconnlimit::bigint * 3 FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0) "
+    "FROM pg_stat_activity";
+
+class FullServerError : public TransientError {
+ public:
+  using TransientError::TransientError;
+};
+
 // Appendix A of PostgreSQL's manual lists the codes. An error without one comes from the client library.
 bool IsTransientState(std::string_view sql_state) {
   // temp_file_limit or statement_timeout would stop the statement again.
@@ -48,6 +64,7 @@ bool IsTransientState(std::string_view sql_state) {
 
 SessionPool& FindOrCreatePool(const PostgresEndpoint& endpoint) {
   std::map<std::string, std::string> parameters = endpoint.parameters;
+  parameters.erase("password");
   for (const auto& [host, port] : endpoint.servers) parameters["servers"] += fmt::format("{}:{},", host, port);
   return SessionPool::FindOrCreate(parameters);
 }
@@ -79,10 +96,22 @@ PostgresConnection::PostgresConnection(const PostgresEndpoint& endpoint, std::st
       response_timeout_(endpoint.response_timeout),
       pool_(FindOrCreatePool(endpoint)) {
   while (!(slot_ = pool_.TryAcquireSlot(subject_, kStopPollInterval))) CheckStopRequest();
-  if (std::optional<PostgresSession> session = pool_.TakeIdleSession()) {
-    session_ = *std::move(session);
-  } else {
-    OpenSession(endpoint.reload_secrets ? endpoint.reload_secrets() : endpoint);
+  const std::string password = endpoint.parameters.contains("password") ? endpoint.parameters.at("password") : "";
+  // The parts of a unit take turns at a full server. If each failure ended the unit, it might never be published.
+  for (int retry_count = 0;; ++retry_count) {
+    if (std::optional<PostgresSession> session = pool_.TakeIdleSession(password)) {
+      session_ = *std::move(session);
+      return;
+    }
+    try {
+      OpenSession(endpoint.reload_secrets ? endpoint.reload_secrets() : endpoint);
+      session_.password = password;
+      return;
+    } catch (const FullServerError&) {
+      if (retry_count == kMaxFullServerRetryCount) throw;
+    }
+    CheckStopRequest();
+    std::this_thread::sleep_for(kStopPollInterval * (retry_count + 1));
   }
 }
 
@@ -95,6 +124,7 @@ void PostgresConnection::OpenSession(const PostgresEndpoint& endpoint) {
   const size_t first_index = pool_.GetPreferredServer();
   std::exception_ptr permanent_error;
   std::vector<std::string> messages;
+  bool has_full_server = false;
   for (size_t offset = 0; offset < endpoint.servers.size(); ++offset) {
     const size_t index = (first_index + offset) % endpoint.servers.size();
     try {
@@ -108,9 +138,11 @@ void PostgresConnection::OpenSession(const PostgresEndpoint& endpoint) {
     } catch (const TransientError& error) {
       CheckStopRequest();
       messages.emplace_back(error.what());
+      has_full_server |= dynamic_cast<const FullServerError*>(&error) != nullptr;
     }
   }
   if (permanent_error) std::rethrow_exception(permanent_error);
+  if (has_full_server) throw FullServerError("{}", fmt::join(messages, "; "));
   throw TransientError("{}", fmt::join(messages, "; "));
 }
 
@@ -137,6 +169,7 @@ void PostgresConnection::ConnectToServer(const PostgresEndpoint& endpoint, const
   PQsetErrorVerbosity(session, PQERRORS_DEFAULT);
   if (PQsetnonblocking(session, 1) != 0) ThrowSessionError();
   ExecuteStatement(kConfigureSession);
+  session_.may_stay_idle = ExecuteStatement(kTestFreeConnections)[0][0] == "t";
 }
 
 std::vector<PostgresRow> PostgresConnection::ExecuteStatement(const std::string& statement,
@@ -254,6 +287,7 @@ void PostgresConnection::ThrowError(std::string_view sql_state, std::string_view
   std::ranges::replace_if(text, absl::ascii_isspace, ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
   if (sql_state.starts_with("28")) throw AuthenticationError("{}", text);
+  if (sql_state == "53300") throw FullServerError("{}", text);
   if (IsTransientState(sql_state)) throw TransientError("{}", text);
   throw JobError("{}", text);
 }

@@ -74,20 +74,25 @@ SessionPool::Slot SessionPool::TryAcquireSlot(const std::string& client_name, st
           }};
 }
 
-std::optional<PostgresSession> SessionPool::TakeIdleSession() {
+std::optional<PostgresSession> SessionPool::TakeIdleSession(const std::string& password) {
   const std::scoped_lock lock(mutex_);
-  while (!idle_sessions_.empty()) {
-    PostgresSession session = std::move(idle_sessions_.back().session);
-    idle_sessions_.pop_back();
+  for (auto entry = idle_sessions_.end(); entry != idle_sessions_.begin();) {
+    if ((--entry)->session.password != password) continue;
+    PostgresSession session = std::move(entry->session);
+    entry = idle_sessions_.erase(entry);
     // An idle session becomes readable when the server ends it.
     if (pollfd socket{PQsocket(session.handle.get()), POLLIN}; poll(&socket, 1, 0) == 0) return session;
   }
+  if (!idle_sessions_.empty() && idle_sessions_.size() + slot_holders_.size() > kMaxSlotCount)
+    idle_sessions_.erase(idle_sessions_.begin());
   return std::nullopt;
 }
 
 void SessionPool::AddIdleSession(PostgresSession session) {
   const std::scoped_lock lock(mutex_);
-  if (Clock::now() > session.open_time + kMaxSessionAge || idle_sessions_.size() >= kMaxSlotCount) return;
+  if (!session.may_stay_idle || Clock::now() > session.open_time + kMaxSessionAge ||
+      idle_sessions_.size() >= kMaxSlotCount)
+    return;
   idle_sessions_.push_back({std::move(session), Clock::now() + kMaxIdleTime});
   if (!std::exchange(has_expiry_thread_, true)) StartThreadWithoutSignals([this] { CloseExpiredSessions(); });
 }

@@ -21,9 +21,11 @@ struct PostgresSession {
 
   std::unique_ptr<pg_conn, HandleDeleter> handle;
   std::chrono::steady_clock::time_point open_time;
+  std::string password;        // Of the options for which it was opened. It serves no table with another.
+  bool may_stay_idle = false;  // The server had enough connection slots left for its other clients.
 };
 
-// The sessions that one process has with one server list, user and password. Thread-safe.
+// The sessions that one process has with one server list and user. Thread-safe.
 class SessionPool {
  public:
   // The permission to use one session. Its destructor releases it.
@@ -36,7 +38,8 @@ class SessionPool {
   // been held for long, so that a lock on one table stops no other.
   Slot TryAcquireSlot(const std::string& client_name, std::chrono::milliseconds timeout);
 
-  std::optional<PostgresSession> TakeIdleSession();
+  // Without one for `password`, it closes another if the caller's new session would exceed the limit.
+  std::optional<PostgresSession> TakeIdleSession(const std::string& password);
 
   // Closes `session` unless it is taken again soon, or if it is old. The server's other clients then get its connection
   // slot, and its successor gets the server's current settings.

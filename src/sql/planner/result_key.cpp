@@ -174,10 +174,19 @@ void ValidateUpdatingKey(const LogicalNodePtr& root, const std::set<int>& key_co
                                  ? "the GROUP BY columns"
                                  : "the PARTITION BY columns, and the ROW_NUMBER if it can have several values";
   if (const std::optional<int> column = key.FindMissingColumn(SelectOutputs(calc, key_columns))) {
-    throw PlanError(node.location,
-                    "the PRIMARY KEY of table '{}' does not determine '{}' of this updating result, so different rows "
-                    "could replace each other; make it {}, unchanged",
-                    sink_name, node.schema[*column].name, expected_key);
+    const bool is_converted = std::ranges::any_of(SelectOutputs(calc, key_columns), [&](const ExpressionPtr& output) {
+      return CollectColumns(*output) == std::vector{*column};
+    });
+    throw PlanError(
+        node.location,
+        "the PRIMARY KEY of table '{}' does not determine '{}' of this updating result, so different rows "
+        "could replace each other; make it {}, unchanged{}",
+        sink_name, node.schema[*column].name, expected_key,
+        is_converted
+            ? fmt::format(
+                  ". A narrower type in the sink, such as a VARCHAR(n), changes it too; declare that column as {}",
+                  node.schema[*column].type.ToString())
+            : "");
   }
   for (const int column : key_columns) {
     if (key.DependsOnlyOnKey(calc.projections.at(column))) continue;

@@ -13,7 +13,6 @@ import pytest
 from background_process import RunningJob
 from fault_proxies import serve_in_background
 from kafka_jobs import format_options
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 from postgres_jobs import assert_whole_sequence, wait_for_more_invoices, write_copy_job, write_sequence_job
 from postgres_server import PASSWORD, PASSWORD_VARIABLE, PostgresServer
@@ -121,7 +120,6 @@ def read_last_complete_id(database):
     return int(database.execute_sql("SELECT (watermark + 1) / 1000 - 1 FROM _lockstep_markers")[0])
 
 
-@mark_known_bug(532, is_deterministic=False)
 @pytest.mark.parametrize("is_running", [True, False])
 def test_marker_does_not_pass_rows_that_an_asynchronous_standby_lacks(tmp_path, pair, is_running):
     write_window_job(tmp_path, pair.options)

@@ -44,6 +44,7 @@ def test_running_totals_continue_after_a_rejected_key_is_skipped(tmp_path, datab
         produce_bids(POISON_KEYS[poison], "acme")
         wait_for_total(job, 3)
         job.stop()
+    run_lockstep(tmp_path, "verify", "job.sql")
     assert POISON_KEYS[poison][:3] in run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout
 
 

@@ -51,6 +51,17 @@ def test_idle_sessions_are_closed(tmp_path, database):
         cluster.wait_until(lambda: database.count_sessions() == 0, "the end of all sessions")
 
 
+def test_nodes_share_a_small_connection_limit(tmp_path, postgres, database):
+    postgres.execute_as_superuser(f"ALTER DATABASE {database.name} CONNECTION LIMIT 2")
+    database.execute_sql("CREATE TABLE invoices (id bigint)")
+    (tmp_path / "charges").mkdir()
+    for index in range(12):
+        (tmp_path / f"charges/{index}.csv").write_text(f"{index}\n")
+    write_copy_job(tmp_path, FILE_SOURCE | {"path": "charges"}, database.get_table_options("invoices"), "id BIGINT")
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 4, "--parallelism", 1, timeout=120)
+    assert postgres.execute_as_superuser("SELECT count(*) FROM invoices", database.name) == ["12"]
+
+
 def test_lock_on_one_table_stops_no_other_job(tmp_path, database):
     database.execute_sql("CREATE TABLE invoices (id bigint); CREATE TABLE notes (note text)")
     write_sequence_job(tmp_path, database.get_table_options("invoices"))

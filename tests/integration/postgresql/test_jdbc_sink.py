@@ -1,6 +1,7 @@
 """The rows, options and errors of a 'jdbc' sink."""
 
 import pytest
+from kafka_jobs import format_options
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from postgres_jobs import prepare_database_case, write_copy_job
 from postgres_server import PASSWORD, PASSWORD_VARIABLE
@@ -139,3 +140,13 @@ def test_string_with_a_null_character_fails_before_its_checkpoint(tmp_path, data
 def test_invalid_declaration_is_refused(tmp_path, database, options, columns, expected_error):
     write_invoice_job(tmp_path, database, options, columns=columns)
     assert expected_error in run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
+
+
+def test_refusal_of_a_narrower_key_names_the_type(tmp_path, database):
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE bids (bidder STRING) WITH ('connector' = 'datagen');
+        CREATE TABLE totals (bidder VARCHAR(64), total BIGINT, PRIMARY KEY (bidder) NOT ENFORCED)
+        WITH ({format_options(database.get_table_options("totals"))});
+        INSERT INTO totals SELECT bidder, COUNT(*) FROM bids GROUP BY bidder;""")
+    error = run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
+    assert "such as a VARCHAR(n), changes it too; declare that column as STRING" in error

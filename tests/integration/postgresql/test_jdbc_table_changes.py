@@ -45,10 +45,12 @@ def test_table_that_replaces_the_sinks_gets_no_row(tmp_path, database):
     write_sequence_job(tmp_path, database.get_table_options("invoices"))
     with RunningJob(tmp_path) as job:
         wait_for_more_invoices(job, database)
-        with database.hold_transaction("ALTER TABLE invoices RENAME TO kept; CREATE TABLE invoices (LIKE kept)"):
+        with database.hold_transaction(
+            "ALTER TABLE invoices RENAME TO kept; CREATE TABLE invoices (id bigint, number serial)"
+        ):
             job.wait_until(lambda: database.count_sessions(WAITS_FOR_LOCK), "the sink to wait")
         assert "was deleted or replaced" in job.wait_for_exit(FAILED_STATUS)
-    assert database.count_rows("invoices") == 0
+    assert database.execute_sql("SELECT is_called FROM invoices_number_seq") == ["f"]  # Not even an aborted one.
     database.execute_sql("DROP TABLE invoices; ALTER TABLE kept RENAME TO invoices")
     with RunningJob(tmp_path) as job:
         wait_for_more_invoices(job, database)

@@ -94,6 +94,11 @@ class KafkaSinkReader final : public SinkReader {
     });
   }
 
+  std::optional<uint64_t> ReadDestinationId() const override {
+    const TopicId id = ReadTopicId();
+    return id == TopicId() ? std::nullopt : std::optional(ConvertToDestinationId(id));
+  }
+
   std::optional<std::string> GetUrl() const override {
     return fmt::format("kafka://{}/{}", OptionReader(*table_).FindString("properties.bootstrap.servers").value_or(""),
                        options_->topic);

@@ -272,11 +272,13 @@ const std::string& SinkCommitLog::GetWriterScope() const {
 }
 
 // A topic's id is a random UUID.
-uint64_t SinkCommitLog::GetDestinationId() const {
+uint64_t ConvertToDestinationId(const TopicId& topic_id) {
   uint64_t id = 0;
-  std::memcpy(&id, output_topic_.id.data(), sizeof(id));
+  std::memcpy(&id, topic_id.data(), sizeof(id));
   return id;
 }
+
+uint64_t SinkCommitLog::GetDestinationId() const { return ConvertToDestinationId(output_topic_.id); }
 
 std::optional<CheckpointIdentity> SinkCommitLog::FindPublishedCheckpoint(const std::string& key,
                                                                          const Marker& marker) const {

@@ -152,4 +152,7 @@ class SinkCommitLog {
   std::chrono::steady_clock::time_point next_settings_refresh_time_;
 };
 
+// Returns the ClaimedDestination::id of a topic.
+uint64_t ConvertToDestinationId(const TopicId& topic_id);
+
 }  // namespace lockstep
