@@ -10,7 +10,7 @@ A damaged byte can set that field too.
 
 **Fix.** Such a footer is checksummed as it is stored. Other footers keep Arrow's serialization, because resume tokens and skip entries hold its checksum.
 Reading an encrypted column fails the job with the column's name; the flat reader had opened its pages without that check. A row group whose row count differs
-from a flat column's value count is an error too, where it lost rows. That the job took the cluster with it is a second bug, in `bug-569-crash-loop.md`.
+from a flat column's value count is an error too, where it lost rows. That the job took the cluster with it is [a second bug](bug-569-crash-loop.md).
 
 **Cost.** None.
 

@@ -9,12 +9,14 @@
 
 #include "checkpoint/mounted_store.h"
 #include "checkpoint/part_cache.h"
+#include "cli/crash_handler.h"
 #include "cli/exit_status.h"
 #include "cli/logging.h"
 #include "cli/machine_resources.h"
 #include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/backoff.h"
+#include "cluster/health/crash_reports.h"
 #include "cluster/node.h"
 #include "common/buffer_manager.h"
 #include "common/read_only_file_system.h"
@@ -88,13 +90,19 @@ class NodeProcess {
                  transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
     const std::shared_ptr<ObjectStore> store = OpenObjectStore(configuration.store_location);
     configuration.node.store_monitor = GetStoreMonitor(*store);
+    const std::shared_ptr<ObjectStore> node_store = OpenNodeStore(store, configuration, environment_);
+    InstallCrashHandler([this, node_store](uint64_t admission_id, const std::string& cause) {
+      const Endpoint node = transport_->GetLocalEndpoint();
+      WriteCrashReport(*node_store, admission_id, node.node_id, environment_.GetWallTimeMs(),
+                       fmt::format("node {} (process {}) ended with {}", node.address, getpid(), cause));
+    });
     const PlanProvider plan_provider = [store, load_plan = configuration.plan_provider](const proto::JobSpec& spec) {
       std::shared_ptr<const PhysicalPlan> plan = load_plan(spec);
       plan->connectors.snapshot_store->AttachJobStore(store);
       return plan;
     };
-    node_.emplace(configuration.node, environment_, *transport_, OpenNodeStore(store, configuration, environment_),
-                  plan_provider, CreateRandomSeed(), [this](const std::optional<proto::Failure>& failure) {
+    node_.emplace(configuration.node, environment_, *transport_, node_store, plan_provider, CreateRandomSeed(),
+                  [this](const std::optional<proto::Failure>& failure) {
                     failure_ = failure;
                     environment_.StopEventLoop();
                   });
@@ -103,9 +111,12 @@ class NodeProcess {
     HandleSignals();
   }
 
-  std::optional<proto::Failure> Run() {
+  std::optional<proto::Failure> Run() try {
     environment_.RunEventLoop();
     return failure_;
+  } catch (const std::exception& error) {
+    ReportFatalException(error);
+    throw;
   }
 
  private:

@@ -11,6 +11,7 @@
 #include "checkpoint/storage_id.h"
 #include "cluster/handover/handover.h"
 #include "cluster/handover/retirement.h"
+#include "cluster/health/crash_reports.h"
 #include "cluster/transport/view_channel.h"
 
 namespace lockstep {
@@ -25,6 +26,8 @@ constexpr int kMaxRecoveryTicks = CountTicks(10'000);
 constexpr Duration kMaxLeavePreloadTime = std::chrono::seconds(7);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
+// After this time a view starts although the crash reports are unread. A job can then still fail.
+constexpr Duration kCrashCheckTimeout = std::chrono::seconds(2);
 // Beyond this many joining nodes, further ones join through them.
 constexpr size_t kMaxDirectJoinCount = 8;
 constexpr int kMaxJoinContactCount = 32;
@@ -87,8 +90,10 @@ void Leader::AddCoordinator(const std::string& name) {
       [this](const proto::Command& command) { host_.SendCommand(command); },
       [this] { return static_cast<int>(std::ranges::count_if(log_.entry().jobs(), IsJobActive)); },
       [this, name] { host_.HandleJobEnded(*FindJob(log_.entry(), name)); }};
-  jobs_[name] = std::make_unique<JobCoordinator>(context_, log_, name, host_.FindPlan(*FindJob(log_.entry(), name)),
-                                                 std::move(callbacks));
+  const proto::JobRecord& record = *FindJob(log_.entry(), name);
+  RunForJob(record.admission_id(), [&] {
+    jobs_[name] = std::make_unique<JobCoordinator>(context_, log_, name, host_.FindPlan(record), std::move(callbacks));
+  });
 }
 
 void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id, bool is_direct) {
@@ -322,7 +327,32 @@ void Leader::PersistView() {
     spdlog::info("raising the cluster version to {}; earlier releases can no longer join",
                  log_.entry().cluster_version());
   }
-  log_.Persist(scope_.Guard([this, view_id = log_.IssueId()] { AnnounceView(view_id); }));
+  const Task finish_step = [this, view_id = log_.IssueId(), step_count = std::make_shared<int>(2)] {
+    if (--*step_count == 0) AnnounceView(view_id);
+  };
+  log_.Persist(scope_.Guard(finish_step));
+  FailCrashingJobs(finish_step);
+}
+
+void Leader::FailCrashingJobs(const Task& on_done) {
+  if (jobs_.empty()) return on_done();
+  const Task finish_once = [on_done, is_done = std::make_shared<bool>(false)] {
+    if (!std::exchange(*is_done, true)) on_done();
+  };
+  scope_.PostDelayed(kCrashCheckTimeout, finish_once);
+  scope_.RunBlocking([store = context_.store,
+                      time_ms = context_.environment.GetWallTimeMs()] { return FindCrashingJobs(*store, time_ms); },
+                     [this, finish_once](const std::map<uint64_t, std::string>& errors) {
+                       for (auto& [name, job] : jobs_) {
+                         const auto error = errors.find(FindJob(log_.entry(), name)->admission_id());
+                         if (error != errors.end()) job->Fail(error->second);
+                       }
+                       finish_once();
+                     },
+                     [finish_once](const proto::Failure& failure) {
+                       spdlog::warn("cannot list the crash reports: {}", failure.message());
+                       finish_once();
+                     });
 }
 
 void Leader::AnnounceView(uint64_t view_id) {

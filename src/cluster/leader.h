@@ -109,6 +109,7 @@ class Leader {
   void WaitForReplacement();
   void ChangeView(bool is_planned);
   void PersistView();
+  void FailCrashingJobs(const Task& on_done);
   void AnnounceView(uint64_t view_id);
   void SuspendJobs(bool is_planned);
 

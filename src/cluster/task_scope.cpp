@@ -65,8 +65,8 @@ void TaskScope::Reset() {
 }
 
 Task TaskScope::Guard(Task task) const {
-  return [is_cancelled = is_cancelled_, task = std::move(task)] {
-    if (!*is_cancelled) task();
+  return [is_cancelled = is_cancelled_, admission_id = admission_id_, task = std::move(task)] {
+    if (!*is_cancelled) RunForJob(admission_id, task);
   };
 }
 
@@ -80,16 +80,18 @@ void TaskScope::RunBlockingTask(Task work, Task on_success, FailureHandler on_fa
   Task on_done = Guard([error, on_success = std::move(on_success), on_failure = std::move(on_failure)] {
     *error ? on_failure(DescribeFailure(*error)) : on_success();
   });
-  executor_->environment().PostBlocking(
-      [executor = executor_, error, work = std::move(work), on_done = std::move(on_done)]() mutable {
-        try {
-          work();
-        } catch (const std::exception&) {
-          *error = std::current_exception();
-        }
-        work = nullptr;
-        executor->Post(std::move(on_done));
-      });
+  executor_->environment().PostBlocking([executor = executor_, admission_id = admission_id_, error,
+                                         work = std::move(work), on_done = std::move(on_done)]() mutable {
+    RunForJob(admission_id, [&] {
+      try {
+        work();
+      } catch (const std::exception&) {
+        *error = std::current_exception();
+      }
+      work = nullptr;
+    });
+    executor->Post(std::move(on_done));
+  });
 }
 
 void TaskScope::RunAllBlocking(std::vector<Task> works, const Task& on_success,

@@ -10,6 +10,7 @@
 
 #include "cluster/control.pb.h"
 #include "common/environment.h"
+#include "common/job_attribution.h"
 
 namespace lockstep {
 
@@ -85,6 +86,7 @@ class TaskScope {
   void RunBlockingTask(Task work, Task on_success, FailureHandler on_failure) const;
 
   std::shared_ptr<SerialExecutor> executor_;
+  const uint64_t admission_id_ = current_admission_id;  // Its tasks run for the job for which it was created.
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
 };
 

@@ -9,6 +9,8 @@
 #include <semaphore.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <ctime>
 #include <deque>
 #include <future>
@@ -31,6 +33,22 @@ constexpr Duration kOverdueCheckInterval = std::chrono::milliseconds(250);
 // The traffic of so few workers takes a small part of one thread, and passing each message to another thread costs a
 // tenth of a large cluster's CPU time (journal/exchange-costs.md).
 constexpr size_t kMaxWorkersWithoutNetworkThread = 2;
+
+// While it exists, its thread can run a signal handler after a stack overflow. It takes no memory until then.
+class SignalStack {
+ public:
+  SignalStack() {
+    const stack_t stack{.ss_sp = bytes_.data(), .ss_size = bytes_.size()};
+    sigaltstack(&stack, &previous_stack_);
+  }
+  SignalStack(const SignalStack&) = delete;
+  SignalStack& operator=(const SignalStack&) = delete;
+  ~SignalStack() { sigaltstack(&previous_stack_, nullptr); }
+
+ private:
+  std::array<char, 64 << 10> bytes_;
+  stack_t previous_stack_{};
+};
 
 // Runs tasks in order of posting. It starts a thread whenever a task would otherwise wait.
 class ThreadPool {
@@ -95,6 +113,7 @@ class ThreadPool {
 
   void RunTasks() {
     pthread_setname_np(pthread_self(), thread_name_);
+    SignalStack signal_stack;
     std::optional<BlockPool::ThreadCache> block_cache;
     if (caches_blocks_) block_cache.emplace();
     sem_t semaphore;
@@ -201,6 +220,7 @@ asio::io_context& ThreadEnvironment::network_context() {
 
 void ThreadEnvironment::RunEventLoop() {
   const auto run_context = [](asio::io_context& context) {
+    SignalStack signal_stack;
     const auto work_guard = asio::make_work_guard(context);
     context.run();
   };

@@ -93,11 +93,13 @@ void TaskScheduler::Execute(const std::function<Task()>& work) {
   ++running_task_count_;
   UnlockAndStartWorkers();
   Task event;
-  try {
-    event = work();
-  } catch (...) {
-    event = [error = std::current_exception()] { std::rethrow_exception(error); };
-  }
+  RunForJob(admission_id_, [&] {
+    try {
+      event = work();
+    } catch (...) {
+      event = [error = std::current_exception()] { std::rethrow_exception(error); };
+    }
+  });
   queue_mutex_.Lock();
   --running_task_count_;
   AddEvent(std::move(event));
@@ -109,7 +111,8 @@ void TaskScheduler::AddEvent(Task event) {
   while (!events_.empty() && !is_halted_) {
     std::vector<Task> events = std::exchange(events_, {});
     UnlockAndStartWorkers();
-    const bool has_failed = !RunEvents(events);
+    bool has_failed = false;
+    RunForJob(admission_id_, [&] { has_failed = !RunEvents(events); });
     events.clear();  // Their captures are freed without a lock.
     queue_mutex_.Lock();
     is_halted_ |= has_failed;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/environment.h"
+#include "common/job_attribution.h"
 #include "runtime/spinning_mutex.h"
 
 namespace lockstep {
@@ -74,6 +75,7 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   void NotifyIfStopped() ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_mutex_);
 
   Environment& environment_;
+  const uint64_t admission_id_ = current_admission_id;
   const Task on_progress_;
   const std::function<void(std::exception_ptr)> on_failure_;
 

@@ -15,8 +15,8 @@ namespace {
 
 using namespace std::string_view_literals;
 
-// What the leader writes: the log, definitions, manifests and the markers of sinks.
-constexpr std::array kLeaderDirectories = {"log/"sv, "definitions/"sv, "manifests/"sv, "_lockstep/"sv};
+// What the leader writes or lists: the log, definitions, manifests, crash reports and the markers of sinks.
+constexpr std::array kLeaderDirectories = {"log/"sv, "definitions/"sv, "manifests/"sv, "crashes/"sv, "_lockstep/"sv};
 
 // Returns the number after the last '-' before `end`, or 0.
 uint64_t ParseShardIndex(std::string_view key, size_t end) {

@@ -40,8 +40,11 @@ void AttemptTable::StartAttempt(ViewChannel& channel, const proto::StartAttempt&
     if (failure.kind() == proto::Failure::SPILL_DISK_ERROR) job.state_cache.reset();
     on_failure_(failure);
   };
-  job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan,
-                                               OpenStateCache(start.job().name()), on_failure);
+  // The runner's scopes, and all that they create, inherit the job.
+  RunForJob(job.admission_id, [&] {
+    job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan,
+                                                 OpenStateCache(start.job().name()), on_failure);
+  });
   const uint64_t attempt_id = start.job().attempt_id();
   for (EarlyFrame& frame : std::exchange(early_frames_[attempt_id], {})) {
     HandleFrame(&channel, frame.sender_id, attempt_id, std::move(frame.bytes));

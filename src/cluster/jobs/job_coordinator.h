@@ -70,6 +70,10 @@ class JobCoordinator {
   // Ends the job after a checkpoint, so that it can be resumed.
   void Stop();
 
+  void Fail(const std::string& error) {
+    if (!is_ending_) EndJob(proto::JobRecord::FAILED, error);
+  }
+
   bool IsRecovering() const { return !is_ending_ && (attempt_ == nullptr || attempt_->IsRecovering()); }
 
   // Both ignore other attempts.
