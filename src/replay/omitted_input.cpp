@@ -55,13 +55,11 @@ class OmittedInputSearch {
     });
     for (const auto& [index, rows] : ReadLeadingRows(exhausted_logs)) {
       if (rows.empty()) continue;
-      // A deleted record that is later by more than the delay would have made this row late.
-      const int64_t max_event_time = FindFirstPunctualRow(rows).event_time + watermark_delay_ms_;
       if (!omitted) {
         omitted = {.description = fmt::format("the broker has deleted those of partition {} before offset {}",
                                               partitions_[index].name, exhausted_logs.at(index).begin)};
       }
-      omitted->max_event_time = std::max(omitted->max_event_time, max_event_time);
+      omitted->max_event_time = std::max(omitted->max_event_time, BoundDeletedRows(rows));
     }
     return omitted;
   }
@@ -70,14 +68,15 @@ class OmittedInputSearch {
   // The least that a required record gives its partition.
   int64_t GetMinWatermark() const { return min_event_time_ - watermark_delay_ms_; }
 
-  // The first of the leading `rows` of a log, unless its Kafka timestamp leaves open whether it is late.
-  const TimedRow& FindFirstPunctualRow(const std::vector<TimedRow>& rows) const {
+  // A deleted record that is later than a punctual row by more than the delay would have made that row late. Some of
+  // the leading `rows` of a log are punctual, and so is a row at the time at which the first was appended.
+  int64_t BoundDeletedRows(const std::vector<TimedRow>& rows) const {
+    const auto end = rows.begin() + std::min<ptrdiff_t>(std::ssize(rows), kLeadingRowCount);
+    int64_t time = std::ranges::max_element(rows.begin(), end, {}, &TimedRow::event_time)->event_time;
     const TimedRow& first = rows.front();
-    if (first.append_timestamp != kNoAppendTimestamp &&
-        first.append_timestamp <= first.event_time + watermark_delay_ms_)
-      return first;
-    return *std::ranges::max_element(rows.begin(), rows.begin() + std::min(rows.size(), kLeadingRowCount), {},
-                                     &TimedRow::event_time);
+    if (first.append_timestamp != kNoAppendTimestamp)
+      time = std::min(time, std::max(first.event_time, first.append_timestamp));
+    return time + watermark_delay_ms_;
   }
 
   // Goes back from `end_offsets` in blocks of doubling size, and passes the latest row of a block to `accept_row` if it

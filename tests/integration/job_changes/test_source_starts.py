@@ -81,6 +81,7 @@ def test_a_new_table_of_the_job_s_group_is_refused_once_that_start_has_expired(c
     (tmp_path / "job.sql").write_text(sql.format(""))
     result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS, timeout=30)
     assert "another 'scan.startup.mode'" in result.stderr
-    sql = sql.format("WITH ('scan.startup.mode' = 'earliest-offset')")
+    # Only the operator knows that no deleted record belongs to the window of second 20.
+    sql = sql.format("WITH ('scan.startup.mode' = 'earliest-offset', 'scan.history.trust-start' = 'true')")
     run_until_window(tmp_path, sql, "others", 30, "--allow-changes")
     assert read_totals(tmp_path, "others") == {20: 10, 30: 10}

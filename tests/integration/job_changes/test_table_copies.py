@@ -1,6 +1,7 @@
 """A query that moves to another table of its topic, or is added over one, counts each record once or leaves a gap."""
 
 import pytest
+from background_process import RunningJob
 from lockstep_command import REFUSED_STATUS, run_lockstep
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -45,6 +46,18 @@ def test_a_query_over_a_late_table_omits_its_partial_window(has_expired, topic, 
     assert read_totals(tmp_path, "added") == {30: 10, 40: 10}
     assert "sink.gaps.acknowledged-until" in log
     run_lockstep(tmp_path, "verify", "job.sql", "--sink", "added")
+
+
+def test_a_later_start_before_the_first_checkpoint_is_checked_again(topic, tmp_path):
+    sql = start_window_job(topic, tmp_path) + declare_sink("added")
+    query = format_insert("added", "events_copy")
+    (tmp_path / "job.sql").write_text(sql + topic.declare_table("events_copy") + query)
+    with RunningJob(tmp_path, "--allow-changes", "--checkpoint-interval", "1h") as job:
+        job.wait_until(lambda: "starting attempt" in job.read_log(), "the attempt")
+    late_sql = sql + topic.declare_table("events_copy", LATEST) + query
+    (tmp_path / "job.sql").write_text(late_sql)
+    result = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS, timeout=60)
+    assert "a table now starts later" in result.stderr
 
 
 def test_a_far_future_record_before_the_start_does_not_stall_a_query(topic, tmp_path):
