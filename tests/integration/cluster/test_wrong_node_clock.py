@@ -11,13 +11,24 @@ from cluster_client import get_status, start_node, submit_job, wait_for_checkpoi
 from event_jobs import format_event, write_event_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
-from kafka_jobs import FILE_SINK, consume_ids, create_topic, get_table_options, make_messages, read_file_ids, write_job
+from kafka_jobs import (
+    BOUNDED,
+    FILE_SINK,
+    consume_ids,
+    create_topic,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    write_job,
+)
+from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from server_process import wait_until
 from shifted_clocks import CLOCK_SOURCE, HOUR_SECONDS, YEAR_SECONDS
 from successor_jobs import AUTHORIZER_SETTINGS, run_kafka_tool
 from tool_requirements import require_program
 from ttl_clock_jobs import write_deduplication_job
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals
 
 pytestmark = pytest.mark.xdist_group("wrong_node_clock")
 
@@ -148,3 +159,45 @@ def test_file_is_rolled_after_the_clock_has_been_corrected(kafka, driver, tmp_pa
         wait_until(lambda: any(tmp_path.glob("output/results/_lockstep/roll-*")), "a pending file")
     with start_node(tmp_path):
         wait_until(lambda: read_file_ids(tmp_path) == [0], "the rolled file", STALL_TIMEOUT_SECONDS)
+
+
+@mark_known_bug(370, is_deterministic=False)
+@pytest.mark.usefixtures("require_micromamba")
+def test_node_whose_clock_is_behind_does_not_fail_a_kafka_sink_without_alter_configs(tmp_path):
+    with (
+        KafkaCluster(tmp_path / "kafka", settings=AUTHORIZER_SETTINGS) as kafka,
+        KafkaDriver(kafka.get_bootstrap_servers()) as driver,
+    ):
+        topic = create_topic(driver)
+        output_topic = create_topic(driver, settings={"message.timestamp.before.max.ms": HOUR_SECONDS * 1000})
+        marker_topic = f"_lockstep.{output_topic}"
+        driver.create_topic(marker_topic, settings={"cleanup.policy": "compact"})
+        for option, operation in (("--allow-principal", "All"), ("--deny-principal", "AlterConfigs")):
+            arguments = [option, "User:ANONYMOUS", "--operation", operation, "--topic", marker_topic]
+            run_kafka_tool(kafka, "AclCommand", "--add", *arguments)
+        driver.produce(topic, make_messages([0]))
+        write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED, get_table_options(kafka, output_topic))
+        with start_node_with_clock_offset(tmp_path, -2 * HOUR_SECONDS):
+            wait_for_nodes(tmp_path, 1)
+            submit_job(tmp_path, "job.sql", "--wait")
+        assert consume_ids(driver, output_topic) == [0]
+
+
+@mark_known_bug(579, is_deterministic=False)
+def test_idle_timeout_applies_after_a_resume_under_a_leader_with_another_clock(kafka, driver, tmp_path):
+    """Partition 1 is empty."""
+    topic = EventTopic(kafka, driver, partition_count=2)
+    table = topic.declare_table(options={"scan.watermark.idle-timeout": "1 s"})
+    (tmp_path / "job.sql").write_text(table + declare_sink("totals") + format_insert("totals"))
+    with start_node_with_clock_offset(tmp_path, -60) as node:
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        topic.produce_seconds([1, 12])
+        wait_until(lambda: 0 in read_totals(tmp_path, "totals"), "window 0")
+        run_lockstep(tmp_path, "stop", "job")
+        node.stop()
+    with start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        topic.produce_seconds([22])
+        wait_until(lambda: 10 in read_totals(tmp_path, "totals"), "window 10", STALL_TIMEOUT_SECONDS)

@@ -11,6 +11,7 @@ from event_jobs import FILE_SOURCE, write_partitions
 from kafka_cluster import KafkaCluster, build_java_command
 from kafka_driver import KafkaDriver
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from refusable_jobs import run_until_unless_refused, stop_job_when
 from server_process import wait_until
@@ -158,3 +159,14 @@ def test_the_marker_topic_follows_a_change_of_the_required_replicas(tmp_path):
             job.wait_until(lambda: driver.consume(output_topic), "the first row")
             driver.change_topic_settings(output_topic, {"min.insync.replicas": 2})
             wait_until(has_raised_setting, "min.insync.replicas=2 on the marker topic")
+
+
+@mark_known_bug(68, is_deterministic=False)
+def test_a_kill_while_rows_are_printed_repeats_none(tmp_path):
+    """The first process blocks on a full pipe, of which the first line has been read."""
+    write_partitions(tmp_path / "input", [[message.value for message in make_messages(range(50_000))]])
+    write_job(tmp_path, FILE_SOURCE, {"connector": "print"})
+    with RunningJob(tmp_path, stdout=subprocess.PIPE) as job:
+        first_row = job.process.stdout.readline().decode().rstrip()
+    job.process.stdout.close()
+    assert run_lockstep(tmp_path, "run", "job.sql").stdout.splitlines().count(first_row) == 0

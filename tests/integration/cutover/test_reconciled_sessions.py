@@ -17,6 +17,7 @@ from cutover_jobs import (
 )
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, ObservedJob, format_event, verify_job, write_partitions
 from kafka_jobs import FILE_SINK, read_file_rows, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, run_lockstep
 from reconcile_jobs import read_event_counts, run_until_input, write_session_job
 from session_cutovers import list_event_counts, resume_edited_job, run_reconcile
@@ -200,3 +201,11 @@ def test_a_published_row_in_a_copy_of_the_sink_is_not_repeated(tmp_path):
     reconcile(tmp_path, 60, "--publish", flink="output")
     shutil.copytree(tmp_path / "output", tmp_path / "copy")
     assert reconcile(tmp_path, 60, flink="copy")[0] == []
+
+
+@mark_known_bug(126)
+def test_records_of_a_session_that_only_flink_split_are_counted_once(tmp_path):
+    events, flink_row = sorted(make_split_session(30)), make_row(20, 26, 1, 2)
+    run_file_job(tmp_path, events, [flink_row], after=30)
+    run_reconcile(tmp_path, 30)
+    assert flink_row["event_count"] + sum(list_event_counts(tmp_path)) == len(events)

@@ -2,9 +2,11 @@
 
 import pytest
 from background_process import RunningJob
-from event_jobs import count_committed_events, format_count_query, verify_job, write_event_job
+from event_jobs import count_committed_events, format_count_query, verify_job, write_event_job, write_partitions
 from kafka_jobs import FILE_SINK, read_file_rows, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import CONNECTOR_CASES_DIRECTORY, REFUSED_STATUS, prepare_job, read_committed_rows
+from server_process import wait_until
 
 COLUMNS = """id INT, code CHAR(4), label VARCHAR(9), price DECIMAL(38, 2), score FLOAT, t TIMESTAMP(3), d DATE,
   tags MAP<STRING, ROW<weight TINYINT>>"""
@@ -83,3 +85,19 @@ def test_unbounded_table_is_verified_after_a_kill_and_rescaling(tmp_path, order)
 def test_invalid_option_is_refused(tmp_path, options, expected_message):
     write_job(tmp_path, OPTIONS | options, FILE_SINK, COLUMNS, COLUMNS)
     assert expected_message in run_job(tmp_path, REFUSED_STATUS).stderr
+
+
+@mark_known_bug(581)
+def test_an_unbounded_table_is_joined_with_a_file_from_its_first_rows(tmp_path):
+    """The outlier rule's lookahead of 16,384 rows takes 27 minutes."""
+    write_partitions(tmp_path / "rates", [['{"id":1,"rate":2,"ts":"2020-01-01 00:00:00"}']])
+    (tmp_path / "job.sql").write_text("""
+        CREATE TABLE bids (id INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+        WITH ('connector' = 'datagen', 'rows-per-second' = '10', 'fields.id.min' = '1', 'fields.id.max' = '1');
+        CREATE TABLE rates (id INT PRIMARY KEY NOT ENFORCED, rate INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+        WITH ('connector' = 'filesystem', 'path' = 'rates', 'format' = 'json');
+        CREATE TABLE results WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'json')
+        AS SELECT rate FROM bids JOIN rates FOR SYSTEM_TIME AS OF bids.ts ON bids.id = rates.id;""")
+    with RunningJob(tmp_path) as job:
+        job.wait_for_checkpoints(1)
+        wait_until(lambda: read_file_rows(tmp_path), "the first row", 10)

@@ -8,6 +8,8 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 from background_process import RunningJob
+from fault_proxies import run_s3_proxy
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from minio_server import BUCKET
 from s3_jobs import upload_file
@@ -106,3 +108,31 @@ def test_pattern_and_metadata_have_the_path_without_the_bucket(tmp_path, minio, 
     write_copy_job(tmp_path, f"s3://{BUCKET}/{tmp_path.name}", f", 'source.path.regex-pattern' = '{pattern}'")
     run_lockstep(tmp_path, "run", "job.sql")
     assert read_copied_rows(tmp_path) == [{"id": 1, "location": f"/{tmp_path.name}/march/events.json"}]
+
+
+@mark_known_bug(582, is_deterministic=False)
+def test_a_recovery_does_not_list_each_finished_object(minio, monkeypatch, tmp_path):
+    object_count = 30
+    (tmp_path / "account.json").write_text('{"id":1}\n')
+    for index in range(object_count):
+        upload_file(minio, tmp_path / "account.json", f"finished/part-{index}.json")
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE accounts (id INT)
+        WITH ('connector' = 'filesystem', 'path' = 's3://{BUCKET}/finished', 'format' = 'json');
+        CREATE TABLE bids (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '10');
+        CREATE TABLE copies WITH ('connector' = 'filesystem', 'path' = 'output/copies', 'format' = 'json')
+        AS SELECT * FROM accounts;
+        CREATE TABLE discarded WITH ('connector' = 'blackhole') AS SELECT * FROM bids;""")
+    paths = []
+    with run_s3_proxy(minio.port, lambda _method, path: paths.append(path)) as proxy:
+        for name, value in minio.get_environment(proxy.server_port).items():
+            monkeypatch.setenv(name, value)
+        for _ in range(2):
+            paths.clear()
+            with RunningJob(tmp_path) as job:
+                job.wait_until(
+                    lambda: len(read_committed_rows(tmp_path / "output").get("copies", [])) == object_count, "all rows"
+                )
+                job.wait_for_checkpoints(3)
+    listing_count = sum("list-type" in path for path in paths)
+    assert listing_count < object_count

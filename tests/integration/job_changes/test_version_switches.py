@@ -272,3 +272,17 @@ def test_an_operator_with_history_is_not_added_over_a_table_without_a_watermark(
     topic.produce_seconds(range(3))
     run_until_window(tmp_path, sql, "totals", 2)
     assert "cannot join a running job" in preview_edit(tmp_path, f"{sql}INSERT INTO added {query}", expected_status=2)
+
+
+@mark_known_bug(600)
+def test_an_added_condition_over_a_deduplication_can_be_removed(topic, tmp_path):
+    tables = topic.declare_table() + declare_sink("totals") + VIEWS["deduplication"]
+    sql = tables + format_insert("totals", "derived")
+    topic.produce_seconds(range(15))
+    run_until_window(tmp_path, sql, "totals", 0)
+    topic.produce_seconds(range(15, 25))
+    filtered_sql = tables + format_insert("totals", "derived", having="HAVING k <> 'b'")
+    run_until_window(tmp_path, filtered_sql, "totals", 10, "--allow-changes")
+    topic.produce_seconds(range(25, 45))
+    run_until_window(tmp_path, sql, "totals", 30, "--allow-changes", "--open-windows", "finish")
+    assert read_rows(tmp_path) == [(0, 10), (10, 10), (20, 10), (30, 10)]

@@ -8,6 +8,8 @@ from background_process import RunningJob
 from compacted_topics import COMPACTION_SETTINGS
 from fault_proxies import send_kafka_request
 from kafka_driver import Message
+from kafka_jobs import consume_ids
+from known_bugs import mark_known_bug
 from partial_commits import (
     MARKER,
     ROW_COUNT,
@@ -109,3 +111,23 @@ def test_committed_rows_whose_keys_were_overwritten_are_not_published_again(kafk
     values = {message.key: message.value for message in driver.consume(output_topic) if message.value}
     assert values == {message.key: message.value if message.partition else "newer" for message in written}
     assert len(values) == ROW_COUNT
+
+
+@mark_known_bug(174, is_deterministic=False)
+def test_partial_commit_is_completed_after_retention_has_deleted_the_aborted_rows(kafka, driver, tmp_path):
+    """No consumer of committed records has seen a row."""
+    output_topic = write_keyed_job(kafka, driver, tmp_path)
+    _, frame = kill_job_at_commit(kafka, tmp_path)
+    commit_partitions(kafka, frame, output_topic, [MARKER])
+    fence_producer(kafka, frame)
+    wait_until(
+        lambda: (
+            driver.list_end_offsets(output_topic, "read_committed")
+            == driver.list_end_offsets(output_topic, "read_uncommitted")
+        ),
+        "the abort",
+    )
+    for partition in range(3):
+        driver.delete_records(output_topic, partition, -1)
+    finish_job(kafka, tmp_path)
+    assert consume_ids(driver, output_topic) == list(range(ROW_COUNT))

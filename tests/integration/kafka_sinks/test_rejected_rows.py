@@ -7,6 +7,7 @@ import pytest
 from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, consume_ids, create_topic, get_table_options, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 
 pytestmark = pytest.mark.xdist_group("rejected_rows")
@@ -95,3 +96,16 @@ def test_a_failed_attempt_leaves_no_parts(kafka, driver, tmp_path):
     driver.change_topic_settings(output_topic, {"max.message.bytes": 5000})
     assert "max.message.bytes" in run_job(tmp_path, FAILED_STATUS).stderr
     assert list_parts(tmp_path) == []
+
+
+@mark_known_bug(609, is_deterministic=False)
+def test_an_added_filter_gets_past_a_row_with_a_far_future_timestamp(kafka, driver, tmp_path):
+    topic, output_topic = create_topic(driver), create_topic(driver)
+    driver.produce(topic, [make_message(0), make_message(1, created="2999-01-01 00:00:00"), make_message(2)])
+    write_copy_job(tmp_path, get_table_options(kafka, topic), get_table_options(kafka, output_topic))
+    assert "timestamp.after.max.ms" in run_job(tmp_path, FAILED_STATUS).stderr
+    sql = (tmp_path / "job.sql").read_text()
+    (tmp_path / "job.sql").write_text(sql.replace("FROM events", "FROM events WHERE id <> 1"))
+    with RunningJob(tmp_path, "--allow-changes") as job:
+        job.wait_until(lambda: 2 in consume_ids(driver, output_topic), "the last row")
+    assert consume_ids(driver, output_topic) == [0, 2]

@@ -10,7 +10,16 @@ from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_fo
 from fault_proxies import run_kafka_proxy
 from isolated_nodes import PARTITION_COUNT, start_client_node
 from kafka_driver import KafkaDriver
-from kafka_jobs import create_topic, get_table_options, make_messages, read_file_ids, write_job
+from kafka_jobs import (
+    consume_ids,
+    create_topic,
+    format_options,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    write_job,
+)
+from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import run_lockstep
 from server_process import wait_until
@@ -129,3 +138,42 @@ def test_running_job_continues_beside_another_after_most_nodes_lose_its_broker(k
         wait_for_nodes(tmp_path, 1)
         driver.produce(topic, make_messages(range(600, 1200), PARTITION_COUNT))
         wait_until(lambda: read_file_ids(tmp_path) == list(range(1200)), "1200 rows")
+
+
+@mark_known_bug(578, is_deterministic=False)
+@pytest.mark.xdist_group("leader_without_broker")
+def test_sinks_continue_while_a_node_loses_its_large_requests(kafka, driver, tmp_path):
+    """Requests beyond one packet hang, as behind an MTU black hole."""
+    is_healthy = threading.Event()
+    is_healthy.set()
+
+    def handle_request(_api_key, frame, forward):
+        if len(frame) > 1400 and b"faulty-node" in frame:
+            is_healthy.wait()
+        return forward()
+
+    topic, *output_topics = (create_topic(driver) for _ in range(4))
+    tables = [
+        format_options(get_table_options(kafka, name, "PROXY") | {"properties.client.id": "${env:CLIENT_ID}"})
+        for name in (topic, *output_topics)
+    ]
+    (tmp_path / "job.sql").write_text(
+        f"CREATE TABLE events (id INT, padding STRING) WITH ({tables[0]});"
+        + "".join(f"CREATE TABLE copy{index} WITH ({tables[index]}) AS SELECT * FROM events;" for index in (1, 2, 3))
+    )
+
+    def has_rows(row_count):
+        return all(len(consume_ids(driver, name)) == row_count for name in output_topics)
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(run_kafka_proxy(kafka, handle_request))
+        stack.callback(is_healthy.set)
+        for node_count, client_id in enumerate(["healthy-node", "faulty-node", "healthy-node"], start=1):
+            stack.enter_context(start_client_node(tmp_path, client_id))
+            wait_for_nodes(tmp_path, node_count)
+        submit_job(tmp_path, "job.sql")
+        driver.produce(topic, make_messages([0], padding_size=2000))
+        wait_until(lambda: has_rows(1), "the first row")
+        is_healthy.clear()
+        driver.produce(topic, make_messages([1], padding_size=2000))
+        wait_until(lambda: has_rows(2), "the second row", 15)

@@ -1,6 +1,8 @@
 """The cases under tests/failing_cases, which fail by design at a value for which Flink can give a placeholder."""
 
 import pytest
+from case_variants import check_case
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, PROJECT_ROOT, prepare_job, read_committed_rows, run_lockstep
 
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "failing_cases"
@@ -17,3 +19,9 @@ def test_case_fails_with_its_rewrite(case, tmp_path):
         EXPECTED_REWRITES[case.name] in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
     )
     assert not read_committed_rows(tmp_path / "output")
+
+
+@mark_known_bug(107)
+@pytest.mark.parametrize("case", sorted(CASES_DIRECTORY.iterdir()), ids=lambda case: case.name)
+def test_case_gives_the_rows_of_flink(case, tmp_path):
+    check_case(case, tmp_path, "run")

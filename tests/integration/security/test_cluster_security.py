@@ -9,8 +9,10 @@ from pathlib import Path
 import pytest
 from api_requests import TOKEN, send_request, write_certificate, write_token
 from cluster_client import get_status, start_cluster, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from refusable_jobs import run_for_status
 from server_process import find_free_port
 from store_contents import read_store_bytes, read_stored_plans
 
@@ -196,3 +198,16 @@ def test_secrets_reach_neither_store_nor_log(tmp_path):
     texts.append(read_store_bytes(tmp_path).decode(errors="replace"))
     assert b"${env:KAFKA_PASSWORD}" in read_stored_plans(tmp_path)[0]
     assert not any(SECRET in text for text in texts)
+
+
+@mark_known_bug(72)
+def test_secret_under_an_unsuspicious_key_is_not_stored(tmp_path):
+    """No query reads the table with that key."""
+    write_live_job(tmp_path / "job.sql")
+    table = f"""CREATE TABLE unused (id INT) WITH ('connector' = 'kafka', 'topic' = 'unused', 'format' = 'json',
+        'properties.bootstrap.servers' = '127.0.0.1:{find_free_port()}', 'properties.login.pin' = '{SECRET}');"""
+    (tmp_path / "job.sql").write_text(table + (tmp_path / "job.sql").read_text())
+    with start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        assert run_for_status(tmp_path, "submit", "job.sql") in (0, REFUSED_STATUS)
+    assert SECRET.encode() not in read_store_bytes(tmp_path)

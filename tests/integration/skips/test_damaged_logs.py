@@ -24,7 +24,9 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS
+from refusable_jobs import run_for_status
 from server_process import wait_until
 
 pytestmark = pytest.mark.xdist_group("damaged_logs")
@@ -271,3 +273,12 @@ def test_bounded_job_ends_with_its_windows_after_a_truncation(order, require_mic
         run_job(write_event_job(backfill_directory, source | remedy))
         assert sum(row["event_count"] for row in read_file_rows(backfill_directory)) == 5
         verify_job(backfill_directory)
+
+
+@mark_known_bug(86, is_deterministic=False)
+def test_corrupt_small_segment_of_a_compacted_topic_fails_the_job(kafka, driver, tmp_path):
+    topic = create_topic_with_corrupt_small_segment(kafka, driver)
+    # The lag keeps the broker's cleaner away from the corrupt segment.
+    driver.change_topic_settings(topic, {"cleanup.policy": "compact", "min.compaction.lag.ms": "86400000"})
+    status = run_for_status(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED), "run", "job.sql")
+    assert (status, read_file_ids(tmp_path)) == (FAILED_STATUS, [])

@@ -11,6 +11,7 @@ from event_jobs import ObservedJob, verify_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import BOUNDED, run_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -238,3 +239,26 @@ def test_a_future_event_time_does_not_make_its_partition_late_in_watermark_order
     run_until_window(tmp_path, format_job(topic, {"scan.order": "watermark"}), "totals", 20)
     totals = read_totals(tmp_path, "totals")
     assert [totals[start] for start in (10, 20)] == [20, 20]
+
+
+@mark_known_bug(34, is_deterministic=False)
+def test_delayed_records_take_effect_together_in_a_backlog(kafka, driver, tmp_path):
+    """The job is stopped when both records arrive. An uninterrupted job reads them at once, and keeps both."""
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([1, 12])
+    run_until_window(tmp_path, format_job(topic), "totals", 0)
+    driver.produce(topic.name, make_delayed_messages(), {"linger.ms": 1000})
+    run_until_window(tmp_path, format_job(topic), "totals", 10)
+    assert read_totals(tmp_path, "totals")[10] == 2
+
+
+@mark_known_bug(125, is_deterministic=False)
+def test_a_backfill_has_the_live_rows_if_a_producer_clock_is_fast(kafka, driver, tmp_path):
+    """The leading record's Kafka timestamp is after the straggler's, although it arrives first."""
+    topic = EventTopic(kafka, driver, partition_count=2)
+
+    def send_leading_record():
+        driver.produce(topic.name, [make_leading_message(round((time.time() + 3.5) * 1000))])
+
+    run_job_with_straggler(tmp_path, topic, send_leading_record)
+    assert run_backfill(tmp_path, topic)[10] == read_totals(tmp_path, "totals")[10]

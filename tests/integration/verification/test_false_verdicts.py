@@ -1,0 +1,193 @@
+"""Jobs with the right rows that `verify` or `diff` rejects, and one with a lost row that `verify` passes."""
+
+import json
+import random
+import subprocess
+
+import pytest
+from adoption_jobs import VIEWS
+from background_process import RunningJob
+from cutover_jobs import DIFFERENT_STATUS
+from event_jobs import FILE_SOURCE, format_count_query, format_event, verify_job, write_event_job, write_partitions
+from kafka_jobs import (
+    FILE_SINK,
+    create_topic,
+    format_options,
+    get_table_options,
+    make_messages,
+    run_job,
+    write_job,
+)
+from known_bugs import mark_known_bug
+from lockstep_command import BINARY, run_lockstep
+from recorded_savepoints import SAVEPOINT_DIRECTORY, write_input
+from replay_jobs import produce_events, record_positions, run_until_watermark
+from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
+
+pytestmark = pytest.mark.xdist_group("false_verdicts")
+
+JOIN_COLUMNS = (
+    "id BIGINT, k INT, ms BIGINT, append_ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), "
+    "WATERMARK FOR ts AS ts - INTERVAL '2' SECOND"
+)
+
+
+def get_verdict(directory):
+    result = subprocess.run([BINARY, "verify", "job.sql"], cwd=directory, capture_output=True, text=True, timeout=120)
+    return result.stdout.splitlines()[-1].partition(":")[0]
+
+
+def declare_join_tables(options=None):
+    return "".join(
+        f"CREATE TABLE {name} ({JOIN_COLUMNS}) WITH ({format_options(FILE_SOURCE | {'path': name} | (options or {}))});"
+        for name in ("bids", "wins")
+    )
+
+
+def generate_disordered_lines(generator, offsets_ms, key_count, late_fraction):
+    for offset_ms in offsets_ms:
+        append_ms = START_MS + offset_ms
+        delay_ms = generator.randrange(2000, 7000) if generator.random() < late_fraction else 0
+        yield json.dumps(
+            {"id": offset_ms, "k": generator.randrange(key_count), "ms": append_ms - delay_ms, "append_ms": append_ms}
+        )
+
+
+@mark_known_bug(132, is_deterministic=False)
+def test_a_row_that_is_lost_to_an_idle_override_is_not_verified(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2, settings={"retention.ms": -1})
+    options = {"scan.order": "watermark", "scan.watermark.idle-timeout": "1 s"}
+    write_event_job(tmp_path, get_table_options(kafka, topic) | options)
+    produce_events(driver, topic, [(1, 0), (11, 0)])
+    run_until_watermark(tmp_path, 11)
+    produce_events(driver, topic, [(2, 1), (21, 1)], partition=1)
+    run_until_watermark(tmp_path, 21)
+    verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
+
+
+@mark_known_bug(592, is_deterministic=False)
+def test_records_before_an_edit_are_not_decoded_with_an_added_column(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    sql = topic.declare_table() + declare_sink("totals") + format_insert("totals")
+    topic.produce_seconds(range(15), price="n/a")
+    run_until_window(tmp_path, sql.replace("price INT,", ""), "totals", 0)
+    topic.produce_seconds(range(15, 35))
+    sql += declare_sink("added") + format_insert("added", total="SUM(price)")
+    run_until_window(tmp_path, sql, "added", 20, "--allow-changes")
+    assert read_totals(tmp_path, "added") == {20: 10}
+    verify_job(tmp_path)
+
+
+@mark_known_bug(592, is_deterministic=False)
+def test_a_query_over_a_shared_deduplication_is_verified_after_an_edit_of_the_watermark(kafka, driver, tmp_path):
+    """The last record of the first run is late, so the deduplication does not store the key of second 25."""
+    topic = EventTopic(kafka, driver)
+    sql = topic.declare_table(options={"scan.order": "watermark"}) + declare_sink("totals")
+    sql += VIEWS["deduplication"].replace("BY ms", "BY received_ms") + format_insert("totals", "derived")
+    topic.produce_seconds(range(15))
+    topic.produce_seconds([11], received_ms=START_MS + 55_000)
+    run_until_window(tmp_path, sql, "totals", 0)
+    sql = sql.replace("INTERVAL '1' SECOND", "INTERVAL '5' SECOND")
+    run_until_window(tmp_path, sql, "totals", 0, "--allow-changes")
+    topic.produce_seconds(range(15, 40))
+    sql += declare_sink("added") + format_insert("added", "derived")
+    run_until_window(tmp_path, sql, "added", 20, "--allow-changes")
+    assert read_totals(tmp_path, "added") == {20: 10}
+    assert "verified" in run_lockstep(tmp_path, "verify", "job.sql", "--sink", "added").stdout
+
+
+@mark_known_bug(594, is_deterministic=False)
+def test_a_stopped_total_over_an_outer_interval_join_is_verified(database, tmp_path):
+    """The second partition of `wins` ends early and then holds the watermark."""
+    generator = random.Random(1)
+    for name, interval_ms, durations_ms in [("bids", 20, [900_000, 900_000]), ("wins", 80, [900_000, 12_000])]:
+        offsets = [range(0, duration_ms, interval_ms) for duration_ms in durations_ms]
+        write_partitions(tmp_path / name, [generate_disordered_lines(generator, item, 3000, 0.1) for item in offsets])
+    database.execute_sql("CREATE TABLE totals (k integer PRIMARY KEY, bid_count bigint, id_sum bigint)")
+    (tmp_path / "job.sql").write_text(f"""
+        {declare_join_tables({"scan.order": "append", "scan.order.timestamp-column": "append_ms"})}
+        CREATE TABLE totals (k INT PRIMARY KEY NOT ENFORCED, bid_count BIGINT, id_sum BIGINT)
+        WITH ({format_options(database.get_table_options("totals"))});
+        INSERT INTO totals SELECT 1, COUNT(*), SUM(b.id) FROM bids b LEFT JOIN wins w
+        ON b.k = w.k AND w.ts BETWEEN b.ts - INTERVAL '3' SECOND AND b.ts + INTERVAL '2' SECOND;""")
+    with RunningJob(tmp_path, "--batch-size", 2) as job:
+        job.wait_until(lambda: database.execute_sql("SELECT k FROM totals WHERE bid_count > 700"), "700 bids")
+        job.stop()
+    assert get_verdict(tmp_path) == "verified"
+
+
+@mark_known_bug(595)
+def test_a_sample_of_an_interval_join_with_late_records_is_verified(tmp_path):
+    generator = random.Random(1)
+    for name in ("bids", "wins"):
+        write_partitions(tmp_path / name, [generate_disordered_lines(generator, range(0, 500_000, 50), 20, 0.5)])
+    (tmp_path / "job.sql").write_text(f"""{declare_join_tables()}
+        CREATE TABLE results WITH ({format_options(FILE_SINK)}) AS SELECT b.k, b.id AS bid_id, w.id AS win_id
+        FROM bids b JOIN wins w ON b.k = w.k AND w.ts BETWEEN b.ts AND b.ts + INTERVAL '3' SECOND;""")
+    run_job(tmp_path)
+    verify_job(tmp_path)
+    for divisor in (2, 3, 5, 10):
+        verify_job(tmp_path, "--sample", divisor)
+
+
+@pytest.mark.parametrize("has_join", [False, pytest.param(True, marks=mark_known_bug(596, is_deterministic=False))])
+def test_a_range_is_verified_after_the_first_event_has_expired(has_join, kafka, driver, tmp_path):
+    topic = create_topic(driver, settings={"retention.ms": -1})
+    query = format_count_query().replace("TABLE events", "TABLE priced" if has_join else "TABLE events")
+    sql = (write_event_job(tmp_path, get_table_options(kafka, topic), query) / "job.sql").read_text()
+    write_partitions(tmp_path / "input", [[format_event(-10)]])
+    rates = f"""CREATE TABLE rates (k BIGINT PRIMARY KEY NOT ENFORCED, score DOUBLE, t TIMESTAMP(3),
+          WATERMARK FOR t AS t) WITH ({format_options(FILE_SOURCE)});
+        CREATE VIEW priced AS SELECT e.k, r.score, e.t FROM events e JOIN rates FOR SYSTEM_TIME AS OF e.t r
+        ON e.k = r.k;"""
+    (tmp_path / "job.sql").write_text(sql.replace("BEGIN STATEMENT", rates + "BEGIN STATEMENT"))
+    produce_events(driver, topic, [(1, 0), (11, 0), (21, 0)])
+    record_positions(tmp_path, 21)
+    produce_events(driver, topic, [(101, 0), (121, 0)])
+    run_until_watermark(tmp_path, 121)
+    options = ["--from", "2024-01-01 00:01:40", "--until", "2024-01-01 00:01:50"]
+    verify_job(tmp_path, *options)
+    driver.delete_records(topic, 0, 1)
+    assert "verified: 1 committed rows" in verify_job(tmp_path, *options)
+
+
+@mark_known_bug(597)
+def test_rows_that_retention_has_deleted_are_no_difference(kafka, driver, tmp_path):
+    output_topic = create_topic(driver)
+    write_partitions(tmp_path / "input", [[message.value for message in make_messages(range(10))]])
+    run_job(write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, output_topic)))
+    verify_job(tmp_path)
+    driver.delete_records(output_topic, 0, 5)
+    assert get_verdict(tmp_path) != "different"
+
+
+@pytest.mark.parametrize(
+    ("format_name", "partitioning"),
+    [
+        pytest.param("json", "", id="json"),
+        pytest.param("json", "PARTITIONED BY (k)", id="partitioned", marks=mark_known_bug(598)),
+        pytest.param("parquet", "", id="parquet", marks=mark_known_bug(598)),
+        pytest.param("avro", "", id="avro", marks=mark_known_bug(598)),
+    ],
+)
+def test_diff_accepts_a_sink_with_the_rows_of_the_reference(format_name, partitioning, tmp_path):
+    write_partitions(tmp_path / "input", [[json.dumps({"id": id_, "k": id_ % 2}) for id_ in range(10)]])
+    sink_options = format_options(FILE_SINK | {"format": format_name})
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE events (id INT, k INT) WITH ({format_options(FILE_SOURCE)});
+        CREATE TABLE results (id INT, k INT) {partitioning} WITH ({sink_options});
+        INSERT INTO results SELECT * FROM events;""")
+    run_job(tmp_path)
+    verify_job(tmp_path)
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    run_lockstep(tmp_path, "diff", "expected", "output")
+
+
+@mark_known_bug(599)
+@pytest.mark.parametrize("command", ["verify", "audit"])
+def test_a_job_that_an_earlier_release_has_stopped_is_replayed(command, tmp_path):
+    archive_path = SAVEPOINT_DIRECTORY / "release-0.3.0-native.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive_path], cwd=tmp_path, check=True)
+    write_input(tmp_path)
+    run_lockstep(tmp_path, "run", "job.sql", "--dry-run")
+    run_lockstep(tmp_path, command, "job.sql")
