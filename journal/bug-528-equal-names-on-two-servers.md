@@ -15,4 +15,6 @@ The invariant: the server's answer identifies a destination. Adding the address 
 
 A checkpoint of release 0.4.0 has the ids for each hash, but not for each table; the job's record supplies those for the claim. A trial's check of its sinks still compares hashes, which can only refuse too much.
 
+My first version also expected the id 0, which stands for an unclaimed destination, from an added `print` or `blackhole` sink, and failed it at its next claim. The simulator's edits found that.
+
 The cost is that an edit with a new Kafka sink needs that sink's brokers at its admission. Tests: `test_jdbc_sink_identity.py`.

@@ -35,7 +35,8 @@ std::optional<uint64_t> FindWrittenDestination(const proto::JobRecord& job, cons
                                                int table_index) {
   const std::vector<uint64_t> ids =
       IdentifySink(manifest.spec(), GetTable(manifest.identity(), table_index)).destination_ids;
-  if (ids.size() == 1) return ids.front();
+  // A sink that keeps no rows stays unclaimed.
+  if (ids.size() == 1 && ids.front() != kUnclaimedId) return ids.front();
   const std::optional<uint64_t> claimed_id = FindDestinationId(job, table_index);
   return std::ranges::count(ids, claimed_id) != 0 ? claimed_id : std::nullopt;
 }

@@ -9,15 +9,13 @@ from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from kafka_jobs import create_topic, format_options, get_table_options
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from postgres_jobs import TICKS_SQL
 
 MIN_WATERMARK = -(2**63)
 CREATE_TABLE = "CREATE TABLE invoices (total bigint)"
-SOURCE = """
-CREATE TABLE ticks (id BIGINT, ts AS TO_TIMESTAMP_LTZ(id * 100, 3), WATERMARK FOR ts AS ts)
-WITH ('connector' = 'datagen', 'rows-per-second' = '100', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1',
-      'fields.id.end' = '1000000000', 'scan.watermark.outlier-threshold' = '0');
+SOURCE = f"""{TICKS_SQL}
 CREATE VIEW totals AS SELECT MAX(id) AS last_id, -MIN(id) AS first_id
-FROM TUMBLE(TABLE ticks, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end;
+FROM TUMBLE(TABLE ticks, DESCRIPTOR(ts), INTERVAL '0.2' SECOND) GROUP BY window_start, window_end;
 CREATE TABLE discarded WITH ('connector' = 'blackhole') AS SELECT * FROM totals;
 """
 
@@ -102,8 +100,16 @@ def test_removed_sink_does_not_hold_the_marker_in_another_database(tmp_path, eas
     run_until_more_rows(tmp_path, east, west)
     watermark = read_watermark(west)
     write_job(tmp_path, west=make_sink(west))
-    run_until_more_rows(tmp_path, west)
-    assert read_watermark(west) > watermark
+    with RunningJob(tmp_path, "--allow-changes") as job:
+        job.wait_until(lambda: read_watermark(west) > watermark, "a later marker")
+
+
+def test_added_sink_without_a_destination_can_be_resumed(tmp_path):
+    write_job(tmp_path)
+    run_until_more_rows(tmp_path)
+    write_job(tmp_path, unused=({"connector": "blackhole"}, "last_id"))
+    for _ in range(2):
+        run_until_more_rows(tmp_path)
 
 
 def test_live_edit_adds_a_sink_in_another_database_and_refuses_a_swap(tmp_path, east, west):

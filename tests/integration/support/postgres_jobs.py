@@ -5,6 +5,14 @@ import shutil
 from kafka_jobs import format_options
 from lockstep_command import CONNECTOR_CASES_DIRECTORY
 
+# Has one row for each 100 ms, in real time and without end. Its id is its time since 1970 in that unit.
+TICKS_SQL = """
+CREATE TABLE ticks (ts TIMESTAMP(3), WATERMARK FOR ts AS ts,
+  id AS CAST(TIMESTAMPDIFF(MINUTE, TIMESTAMP '1970-01-01 00:00:00', ts) AS BIGINT) * 600
+    + CAST(DATE_FORMAT(ts, 'ssSSS') AS BIGINT) / 100)
+WITH ('connector' = 'datagen', 'rows-per-second' = '10', 'scan.watermark.outlier-threshold' = '0');
+"""
+
 
 def prepare_database_case(name, directory, database):
     """Copies the case into `directory` and creates its tables."""
@@ -22,11 +30,15 @@ def write_copy_job(directory, source_options, sink_options, columns="id INT, amo
     )
 
 
-def write_sequence_job(directory, sink_options, last_id=10**9):
-    """The job writes the ids from 1 on to the table `invoices (id)`, 200 in each second."""
-    source_options = {"connector": "datagen", "rows-per-second": 200, "fields.id.kind": "sequence"}
-    source_options |= {"fields.id.start": 1, "fields.id.end": last_id}
-    write_copy_job(directory, source_options, sink_options, "id BIGINT")
+def write_sequence_job(directory, sink_options, last_id=None):
+    """The job writes consecutive ids to the table `invoices (id)`: from 1 to `last_id`, or those of TICKS_SQL."""
+    if last_id is None:
+        (directory / "job.sql").write_text(
+            f"{TICKS_SQL} CREATE TABLE invoices WITH ({format_options(sink_options)}) AS SELECT id FROM ticks;"
+        )
+        return
+    source_options = {"connector": "datagen", "fields.id.kind": "sequence", "fields.id.start": 1}
+    write_copy_job(directory, source_options | {"fields.id.end": last_id}, sink_options, "id BIGINT")
 
 
 def wait_for_more_invoices(job, database):
@@ -36,4 +48,4 @@ def wait_for_more_invoices(job, database):
 
 def assert_whole_sequence(database, table_name="invoices"):
     ids = sorted(map(int, database.dump_table(table_name)))
-    assert ids == list(range(1, len(ids) + 1))
+    assert ids == list(range(ids[0], ids[0] + len(ids)))
