@@ -17,10 +17,12 @@ import pyarrow.parquet.encryption
 import pytest
 from background_process import RunningJob
 from bounded_run import run_bounded
+from known_bugs import mark_known_bug
 from lockstep_command import (
     BINARY,
     CONNECTOR_CASES_DIRECTORY,
     FAILED_STATUS,
+    PROJECT_ROOT,
     prepare_job,
     read_committed_rows,
     run_lockstep,
@@ -362,3 +364,13 @@ def test_damaged_pages_never_crash_the_reader(tmp_path, compression):
         command = [BINARY, "reference", "job.sql", "--output-directory", f"output-{index}"]
         statuses.add(subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=120).returncode)
     assert statuses - {0} == {FAILED_STATUS}
+
+
+@mark_known_bug(564)
+def test_a_map_with_an_optional_key_is_read(tmp_path):
+    """Athena and older Trino write such maps. PyArrow cannot, so the file is a LIST that is relabeled in its footer."""
+    shutil.copy(PROJECT_ROOT / "tests/parquet/optional_map_key.parquet", tmp_path / "samples.parquet")
+    columns = "id BIGINT, labels MAP<STRING, STRING>"
+    write_parquet_job(tmp_path, columns, "SELECT id, labels['site'] FROM samples", "id BIGINT, site STRING")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 0, "site": "news"}, {"id": 1, "site": "sport"}]
