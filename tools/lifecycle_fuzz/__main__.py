@@ -13,6 +13,7 @@ from typing import get_args
 
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
+from postgres_server import PASSWORD, PASSWORD_VARIABLE, PostgresServer
 
 from .branch_sequence import BranchSequence
 from .checker import ViolationError
@@ -44,13 +45,14 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_sequence(
-    settings: Settings, driver: KafkaDriver, seed: int, failure_directory: Path
+    settings: Settings, driver: KafkaDriver, postgres: PostgresServer | None, seed: int, failure_directory: Path
 ) -> collections.Counter[str]:
     with tempfile.TemporaryDirectory(prefix="lockstep-lifecycle-", ignore_cleanup_errors=True) as directory:
         profile = settings.profiles[seed % len(settings.profiles)]
         sequence: LifecycleSequence | BranchSequence
         if profile == "branches":
-            sequence = BranchSequence(settings, driver, Path(directory), seed)
+            assert postgres is not None
+            sequence = BranchSequence(settings, driver, postgres.create_database(), Path(directory), seed)
         elif profile == "cluster":
             sequence = ClusterSequence(settings, driver, Path(directory), seed)
         else:
@@ -74,6 +76,8 @@ def main() -> int:
         cluster = KafkaCluster(directory, settings=BROKER_SETTINGS, java_options=("-Xmx2g",))
         brokers = stack.enter_context(cluster).get_bootstrap_servers()
         drivers = [stack.enter_context(KafkaDriver(brokers)) for _ in range(0, arguments.workers, WORKERS_PER_DRIVER)]
+        postgres = stack.enter_context(PostgresServer()) if "branches" in arguments.profiles else None
+        os.environ[PASSWORD_VARIABLE] = PASSWORD
         settings = Settings(
             arguments.binary.resolve(),
             brokers,
@@ -84,7 +88,9 @@ def main() -> int:
             arguments.profiles,
         )
         results = stack.enter_context(ThreadPoolExecutor(arguments.workers)).map(
-            lambda seed: run_sequence(settings, drivers[seed % len(drivers)], seed, arguments.failure_directory),
+            lambda seed: run_sequence(
+                settings, drivers[seed % len(drivers)], postgres, seed, arguments.failure_directory
+            ),
             range(arguments.first_seed, arguments.first_seed + arguments.sequences),
         )
         counts = sum(results, collections.Counter[str]())

@@ -4,9 +4,10 @@ import collections
 import dataclasses
 import json
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from kafka_driver import Message
+from postgres_server import PostgresDatabase
 
 from .job import format_options
 
@@ -29,7 +30,7 @@ class BranchJob:
     topic: str
     deduplication_ttl_hours: tuple[int, ...]
     join_ttl_hours: tuple[int, ...]
-    has_totals: bool
+    totals_connector: Literal["upsert-kafka", "jdbc"] | None
     has_shared_marker_topic: bool
     key_columns: tuple[str, ...] = ("group_key", "slot")  # Of the totals.
     generation: int = 0  # Each has its own sinks.
@@ -37,6 +38,9 @@ class BranchJob:
 
     def get_totals_topic(self) -> str:
         return f"{self.topic}-totals-{self.generation}"
+
+    def get_totals_table(self) -> str:
+        return self.get_totals_topic().replace("-", "_")
 
     def get_marker_topic(self) -> str:
         return f"{self.topic}-markers" if self.has_shared_marker_topic else f"_lockstep.{self.get_totals_topic()}"
@@ -52,7 +56,7 @@ def encode_record(offset: int, record: Record, wall_time_ms: int) -> Message:
     return Message(json.dumps(fields), partition=0, timestamp=wall_time_ms - age_ms)
 
 
-def format_branch_job(job: BranchJob, brokers: str) -> str:
+def format_branch_job(job: BranchJob, brokers: str, database: PostgresDatabase) -> str:
     kafka_options = {"properties.bootstrap.servers": brokers}
     source = {"connector": "kafka", "topic": job.topic, "format": "json", "scan.startup.mode": "earliest-offset"}
     statements = [
@@ -80,10 +84,12 @@ def format_branch_job(job: BranchJob, brokers: str) -> str:
             f"CREATE TABLE {name} (n BIGINT) WITH ({format_options(options)})",
             f"INSERT INTO {name} {select}",
         ]
-    if job.has_totals:
+    if job.totals_connector:
         options = {"connector": "upsert-kafka", "topic": job.get_totals_topic(), "key.format": "json"}
         options |= {"value.format": "json", "sink.marker-topic": job.get_marker_topic()} | kafka_options
         options["properties.transaction.timeout.ms"] = "8000"
+        if job.totals_connector == "jdbc":
+            options = database.get_table_options(job.get_totals_table())
         keys = f"MOD(n, {GROUP_COUNT}), MOD(n / {GROUP_COUNT}, {SLOT_COUNT})"
         statements += [
             "CREATE TABLE totals (group_key BIGINT, slot BIGINT, total BIGINT, "

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from kafka_driver import KafkaDriver
+from postgres_server import PostgresDatabase
 
 from .branch_job import BranchJob, Record, compute_sink_offsets, compute_totals, encode_record, format_branch_job
 from .checker import ViolationError
@@ -42,15 +43,18 @@ class Savepoint(NamedTuple):
 class BranchSequence:
     """Between steps, the job is running on a standing cluster."""
 
-    def __init__(self, settings: Settings, driver: KafkaDriver, directory: Path, seed: int) -> None:
+    def __init__(
+        self, settings: Settings, driver: KafkaDriver, database: PostgresDatabase, directory: Path, seed: int
+    ) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self._settings, self._driver, self._directory = settings, driver, directory
+        self._database = database
         self._random = random.Random(seed)
         self._job = BranchJob(
             f"seed-{seed}",
             deduplication_ttl_hours=self._random.choice(TTL_HOURS),
             join_ttl_hours=self._random.choice(TTL_HOURS),
-            has_totals=self._random.random() < 0.6,
+            totals_connector=self._random.choice(["upsert-kafka", "upsert-kafka", "jdbc", None]),
             has_shared_marker_topic=self._random.random() < 0.5,
         )
         self._memory_limit = self._random.choice(MEMORY_LIMITS)
@@ -60,6 +64,7 @@ class BranchSequence:
         self._records: list[Record] = []
         self._savepoints: list[Savepoint] = []  # Of the current store.
         self._store_start = Position(0, 0)  # The store has the audit trail from here on.
+        self._table_generations: set[int] = set()
         self.topics = {self._job.topic}
 
     def run_steps(self) -> None:
@@ -126,7 +131,7 @@ class BranchSequence:
         self._store, self._store_start, self._savepoints = new_store, position, []
 
     def _reorder_key(self) -> None:
-        """The edit may be refused. Either way, the topic must keep one current row for each key."""
+        """The edit may be refused. Either way, the sink must keep one current row for each key."""
         self._stop_job()
         edited_job = dataclasses.replace(self._job, key_columns=self._job.key_columns[::-1])
         if (
@@ -183,14 +188,19 @@ class BranchSequence:
         for name, expected_offsets in compute_sink_offsets(job, self._records).items():
             if (offsets := self._read_offsets(job, name)) != expected_offsets:
                 return f"the {len(expected_offsets)} rows of {job.get_sink_path(name)}, which has {len(offsets)}"
-        if job.has_totals:
-            values = {message.key: message.value for message in self._driver.consume(job.get_totals_topic())}
-            rows = sorted(tuple(json.loads(value or "{}").values()) for value in values.values())
-            if rows != (expected_rows := compute_totals(len(self._records))):
-                return (
-                    f"the {len(expected_rows)} current totals of {job.get_totals_topic()}, which has {len(rows)} keys"
-                )
+        expected_rows = compute_totals(len(self._records))
+        if job.totals_connector and (rows := self._read_totals(job)) != expected_rows:
+            return f"the {len(expected_rows)} current rows of {job.get_totals_topic()}, which has {len(rows)} keys"
         return ""
+
+    def _read_totals(self, job: BranchJob) -> list[tuple[int, ...]]:
+        if job.totals_connector == "jdbc":
+            lines = self._database.execute_sql(
+                f"SELECT concat_ws(' ', group_key, slot, total) FROM {job.get_totals_table()}"
+            )
+            return sorted(tuple(map(int, line.split())) for line in lines)
+        values = {message.key: message.value for message in self._driver.consume(job.get_totals_topic())}
+        return sorted(tuple(json.loads(value or "{}").values()) for value in values.values())
 
     def _read_offsets(self, job: BranchJob, table_name: str) -> list[int]:
         paths = (self._directory / job.get_sink_path(table_name)).glob("part-*")
@@ -222,11 +232,15 @@ class BranchSequence:
         self._wait_until(lambda: self._try_client(store, "status").returncode == 0, f"the leader of {store}")
 
     def _write_job(self, job: BranchJob) -> str:
-        if job.has_totals and job.get_totals_topic() not in self.topics:
+        if job.totals_connector == "jdbc" and job.generation not in self._table_generations:
+            self._table_generations.add(job.generation)
+            columns = "group_key bigint, slot bigint, total bigint, PRIMARY KEY (group_key, slot)"
+            self._database.execute_sql(f"CREATE TABLE {job.get_totals_table()} ({columns})")
+        elif job.totals_connector == "upsert-kafka" and job.get_totals_topic() not in self.topics:
             self.topics |= {job.get_totals_topic(), job.get_marker_topic()}
             self._driver.create_topic(job.get_totals_topic(), 2)
         path = self._directory / f"job-{next(self._ids):02}.sql"
-        path.write_text(format_branch_job(job, self._settings.brokers))
+        path.write_text(format_branch_job(job, self._settings.brokers, self._database))
         return path.name
 
     def _submit_job(self, store: str, job: BranchJob, *options: str) -> None:
