@@ -8,7 +8,7 @@ Found by the testers of the operator's tools and of the leads.
 
 **Fix.**
 
-- After a stop, all rows are due for every query that only records drive (`IsDrivenByRecords`).
+- After a stop, all rows are due for every query that only records drive (`IsDrivenByRecords`). That includes an inner interval join, whose watermark a quiet table holds.
 - In a running job, the reference marks the rows of the records before the earlier checkpoint's positions, unless that checkpoint can have unapplied rows of the query.
   Excluding every join from this rule was tried first, and left a killed job undecided although its checkpoint had no work left.
 - A sink for which the reference has rows, of which none is due, is undecided.

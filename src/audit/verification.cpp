@@ -77,8 +77,9 @@ bool IsFullyPublished(const StoredJob& job) {
 
 // Whether the query emits each row when a record arrives, and none at a watermark.
 bool IsDrivenByRecords(const LogicalNode& node) {
+  const auto* join = std::get_if<IntervalJoinNode>(&node.operation);
   return (!IsStateful(node) || IsUpdatingNode(node) || DeduplicatesByArrival(node) ||
-          HasOperation<RegularJoinNode>(node)) &&
+          HasOperation<RegularJoinNode>(node) || (join != nullptr && join->condition.type == JoinType::kInner)) &&
          std::ranges::all_of(node.inputs, [](const LogicalNodePtr& input) { return IsDrivenByRecords(*input); });
 }
 
@@ -86,7 +87,7 @@ bool IsDrivenByRecords(const LogicalNode& node) {
 // the rows of a union that are buffered to order them. A stop does.
 bool CanSaveUnappliedRows(const Query& query) {
   const LogicalNode& node = SkipCalcs(*query.root);
-  if (!IsStateful(node) || HasOperation<RegularJoinNode>(node)) return ContainsStatefulNode(node);
+  if (!IsUpdatingNode(node) && !DeduplicatesByArrival(node)) return ContainsStatefulNode(node);
   return ContainsStatefulNode(*node.inputs.front()) ||
          ((GetStateTtl(node) != 0 || DeduplicatesByArrival(node)) && CollectScans(node).size() > 1);
 }
