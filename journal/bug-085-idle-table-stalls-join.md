@@ -88,3 +88,21 @@ One run was first misread as clean: the script that grouped differences by shape
 ## Tests
 
 The case `append_order_idle_window_join`, `test_idle_tables.py`, `test_idle_join_backfill.py`, and the two fuzzer runs with `--idle-tables`.
+
+## The remainder: two idle tables below a further join
+
+The tester who traced the fuzzers' differences found that two documented rules together lose punctual results. An operator over two idle tables did not advance, and the join above it
+left it out. So the join passed the windows between the two tables' watermarks, and dropped their results later. Flink takes the greatest watermark before it passes the idle status on.
+
+The scans of tables that are all idle now follow the greatest of their watermarks. That makes no punctual record late, because the tables are merged in order. It applies
+from a `follow_idle_tables` override on, which a table gets when it first becomes idle, so stored jobs and exported files replay as they ran. The cost is one override for each such table.
+
+Applying the rule only below a skipping operator would have made a union's rows depend on the job's other queries. Applying it everywhere also gives Flink's rows for two of the five forms that kept more rows.
+
+Three forms stay open by choice, with expected failures in `test_idle_tables.py`. Flink's rows would drop punctual records there: the retries of a reactivated branch of a union, and all
+later records of an idle table once the active inputs of its union or join have ended.
+
+With `--idle-tables`, 80 generated jobs agree between the engines, and 60 between the reference and Flink, now with joins of two tables' own rows.
+
+The tests are `test_idle_union_emits_its_due_windows_before_a_join_skips_it`, and the cases `append_order_idle_union_below_join`, `append_order_idle_join_below_join`,
+`append_order_idle_union_all_idle` and `append_order_idle_join_all_idle`.

@@ -107,6 +107,9 @@ struct WatermarkOverride {
     // key
     // takes effect before anything at or above it, in all tables.
     kResetPasses,
+    // From the first time that the table becomes idle in `step` or later, an operator that reads it takes the greatest
+    // watermark of its tables while all of them are idle. It belongs to partition 0.
+    kFollowIdleTables,
   };
 
   Kind kind = Kind::kAdvance;

@@ -22,6 +22,7 @@ def generate_table(random: Random, name: str, has_overrides: bool, ends_while_ac
         return [Override({"kind": kind, "step": {"tick": tick, "index": 0}})] if has_overrides else []
 
     entries = create_override("propagate_idleness", 0 if ends_while_active else random.choice((0, 0, 0, 20)))
+    entries += create_override("follow_idle_tables", 0 if ends_while_active else random.choice((0, 0, 20, TICK_COUNT)))
     lag_seconds = random.choice((0, 0, 4, 12))
     is_idle = False
     for tick in range(1, TICK_COUNT):
@@ -95,8 +96,6 @@ class QueryBuilder(ViewList):
             return tables[0]
         split = self.random.randrange(1, len(tables))
         sides = [tables[:split], tables[split:]]
-        if self.is_for_flink:  # Lockstep does not raise a join of two tables' own rows while both are idle.
-            sides[0] = [self.add_unary_operator(sides[0])]
         kind = self.random.choice(
             ["window join", "window join", "interval join"] + ["union"] * (0 if self.is_for_flink else 2)
         )

@@ -26,7 +26,7 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
                 yield f"the pause ended before the step of {override}"
         elif override.kind == "pass_table":
             yield from check_table_pass(run, override)
-        else:
+        elif override.kind != "follow_idle_tables" or not run.settings.idle_timeout_ms:
             yield f"the input gives no cause for {override}"
 
 

@@ -31,6 +31,7 @@ OVERRIDE_KINDS = [
     "propagate_idleness",
     "end_legacy_clock",
     "reset_passes",
+    "follow_idle_tables",
 ]
 STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.

@@ -43,6 +43,7 @@ class TableSequence {
       for (const WatermarkOverride& entry : scan.overrides) {
         if (entry.AppliesAtStepEnd()) step_ends_[entry.step].push_back(entry);
         if (entry.kind == Kind::kPropagateIdleness) propagation_step_ = std::min(propagation_step_, entry.step);
+        if (entry.kind == Kind::kFollowIdleTables) following_step_ = std::min(following_step_, entry.step);
       }
       Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
       partition.clock.Restore(scan.start.clock_ms, scan.start.tick_start_offset);
@@ -174,6 +175,7 @@ class TableSequence {
     const bool was_idle = std::exchange(is_idle_, is_idle);
     if (!is_idle) return table_.EmitWatermark(least_active);
     if (!was_idle && step >= propagation_step_) idle_activity_ = TableActivity::kIdleForAllOperators;
+    if (!was_idle && step >= following_step_) table_.FollowIdleTables();
     table_.EmitWatermark(*greatest_idle, idle_activity_);
   }
 
@@ -186,6 +188,7 @@ class TableSequence {
   std::optional<std::tuple<int64_t, int64_t, int64_t>> reset_key_;  // Of a kResetPasses that is still ahead.
   int64_t delayed_step_ = kMinWatermark;
   int64_t propagation_step_ = kMaxWatermark;  // Of the first kPropagateIdleness.
+  int64_t following_step_ = kMaxWatermark;    // Of the first kFollowIdleTables.
   bool is_idle_ = false;
   TableActivity idle_activity_ = TableActivity::kIdleForFirstOperator;
 };

@@ -109,7 +109,11 @@ class QueryRunner final : public RowCollector {
     is_record_saved_ = false;
   }
 
-  // A scan of an idle table follows the active tables that reach the same stateful operator.
+  void FollowIdleTables(int table_index) {
+    for (Leaf& leaf : leaves_) leaf.follows_idle_tables |= leaf.table_index == table_index;
+  }
+
+  // A scan of an idle table follows the tables that reach the same stateful operator.
   void UpdateTable(int table_index, int64_t table_watermark, TableActivity activity) {
     for (Leaf& leaf : leaves_) {
       if (leaf.table_index != table_index) continue;
@@ -121,7 +125,7 @@ class QueryRunner final : public RowCollector {
       Leaf& leaf = leaves_[leaf_index];
       const bool is_following = leaf.is_idle && !(leaf.propagates_idleness && tree_.CanSkipLeaf(leaf_index));
       const int64_t watermark =
-          std::max(leaf.table_watermark, is_following ? FindActiveWatermark(leaf_index) : kMinWatermark);
+          std::max(leaf.table_watermark, is_following ? FindFollowedWatermark(leaf_index) : kMinWatermark);
       if (watermark <= leaf.watermark) continue;
       leaf.watermark = watermark;
       AdvanceBranch(leaf_index, [&] { tree_.ProcessWatermark(leaf_index, watermark, *this); });
@@ -152,6 +156,7 @@ class QueryRunner final : public RowCollector {
     int64_t table_watermark = kMinWatermark;
     bool is_idle = false;
     bool propagates_idleness = false;
+    bool follows_idle_tables = false;
     int64_t watermark = kMinWatermark;  // The last one that the operators have received.
   };
 
@@ -180,12 +185,18 @@ class QueryRunner final : public RowCollector {
     result_.skipped_result_count += std::ssize(scope.TakeSkippedResults());
   }
 
-  int64_t FindActiveWatermark(int leaf_index) const {
-    int64_t watermark = kMaxWatermark;
+  int64_t FindFollowedWatermark(int leaf_index) const {
+    std::optional<int64_t> least_active;
+    int64_t greatest = kMinWatermark;
+    bool follows_idle_tables = false;
     for (const int index : tree_.ListLeavesOfStatefulAncestor(leaf_index)) {
-      if (!leaves_[index].is_idle) watermark = std::min(watermark, leaves_[index].table_watermark);
+      const Leaf& leaf = leaves_[index];
+      if (!leaf.is_idle) least_active = std::min(least_active.value_or(kMaxWatermark), leaf.table_watermark);
+      greatest = std::max(greatest, leaf.table_watermark);
+      follows_idle_tables |= leaf.follows_idle_tables;
     }
-    return watermark == kMaxWatermark ? kMinWatermark : watermark;
+    if (!least_active) return follows_idle_tables ? greatest : kMinWatermark;
+    return *least_active == kMaxWatermark ? kMinWatermark : *least_active;
   }
 
   // Returns the watermark by which the job has emitted the branch's rows so far, and the results that they join.
@@ -269,6 +280,10 @@ class TableFeed final : public TableScan::Consumer {
 
   void ConsumeTick(const ClockTick& tick) override {
     for (const Scan& scan : scans_) scan.query->tree().ProcessTick(scan.leaf_index, tick);
+  }
+
+  void FollowIdleTables() override {
+    for (const Scan& scan : scans_) scan.query->FollowIdleTables(table_index_);
   }
 
   void ConsumeWatermark(int64_t watermark, TableActivity activity) override {

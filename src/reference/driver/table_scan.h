@@ -22,6 +22,7 @@ class TableScan {
     // `origin.watermark` is that of the row's partition, before the row.
     virtual void ConsumeRow(const Row& row, const OrderKey& origin, bool has_advanced_watermark) = 0;
     virtual void ConsumeTick(const ClockTick& /*tick*/) {}  // See RowOperator::ProcessTick.
+    virtual void FollowIdleTables() {}                      // See WatermarkOverride::Kind::kFollowIdleTables.
     // `watermark` never decreases.
     virtual void ConsumeWatermark(int64_t watermark, TableActivity activity) = 0;
   };
@@ -59,6 +60,8 @@ class TableScan {
   // In append order, the first precedes all steps, and the second the rows of `step`.
   void EmitStartTick() { consumer_.ConsumeTick(clock_rule_.GetStartTick()); }
   void EmitTick(int64_t step);
+
+  void FollowIdleTables() { consumer_.FollowIdleTables(); }
 
   // Raises the table's watermark to at least `watermark`.
   void EmitWatermark(int64_t watermark, TableActivity activity = TableActivity::kActive);

@@ -100,6 +100,7 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   replays_overrides_ = replayed_overrides.has_value();
   if (!replays_overrides_) {
     if (graph.plan().options.skippable_tables.contains(table_index)) table.propagation_step = kMinWatermark;
+    table.following_step = kMinWatermark;
     return;
   }
   for (const auto& [partition_id, overrides] : *replayed_overrides) {
@@ -112,6 +113,9 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
       }
       if (entry.kind == WatermarkOverride::Kind::kPropagateIdleness) {
         table.propagation_step = std::min(table.propagation_step, entry.step);
+      }
+      if (entry.kind == WatermarkOverride::Kind::kFollowIdleTables) {
+        table.following_step = std::min(table.following_step, entry.step);
       }
     }
   }
@@ -190,7 +194,10 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
     } else if (summary->GetWatermark() > progress.watermark || summary->IsIdle() != progress.is_idle) {
       RecordPass(table, key.step, epochs);
       progress.watermark = std::max(progress.watermark, summary->GetWatermark());
-      if (summary->IsIdle() && !progress.is_idle) PropagateIdleness(table, key.step, epochs);
+      if (summary->IsIdle() && !progress.is_idle) {
+        PropagateIdleness(table, key.step, epochs);
+        FollowIdleTables(table, key.step, epochs);
+      }
       progress.is_idle = summary->IsIdle();
       UpdateOutputs(epochs);
     }
@@ -261,6 +268,23 @@ void StepMerger::ResetFuturePasses(int64_t wall_time_ms, std::map<int, TableEpoc
   }
 }
 
+// Returns the watermark that the scan of an idle table has reached through other tables, or kMinWatermark.
+int64_t StepMerger::FindFollowedWatermark(const ScanWatermark& scan) const {
+  std::optional<int64_t> least_active_watermark;
+  int64_t greatest_watermark = kMinWatermark;
+  bool follows_idle_tables = tables_.at(scan.table_index).progress.follows_idle_tables;
+  for (const int table_index : scan.followed_tables) {
+    const TableProgress& other = tables_.at(table_index).progress;
+    if (!other.is_idle)
+      least_active_watermark = std::min(least_active_watermark.value_or(kMaxWatermark), other.watermark);
+    greatest_watermark = std::max(greatest_watermark, other.watermark);
+    follows_idle_tables |= other.follows_idle_tables;
+  }
+  // An operator above may skip these tables from now on, so their due results must be emitted first.
+  if (!least_active_watermark) return follows_idle_tables ? greatest_watermark : kMinWatermark;
+  return *least_active_watermark == kMaxWatermark ? kMinWatermark : *least_active_watermark;
+}
+
 int64_t StepMerger::UpdateScanWatermark(const Output& output, size_t scan_index) {
   const ScanWatermark& scan = output.scans[scan_index];
   TableProgress& progress = tables_.at(scan.table_index).progress;
@@ -272,14 +296,7 @@ int64_t StepMerger::UpdateScanWatermark(const Output& output, size_t scan_index)
     return std::max(progress.watermark, entry != progress.followed_watermarks.end() ? entry->second : kMinWatermark);
   }
   int64_t& followed = progress.followed_watermarks.try_emplace(scan.followed_tables, kMinWatermark).first->second;
-  if (progress.is_idle) {
-    int64_t active_watermark = kMaxWatermark;
-    for (const int table_index : scan.followed_tables) {
-      const TableProgress& other = tables_.at(table_index).progress;
-      if (!other.is_idle) active_watermark = std::min(active_watermark, other.watermark);
-    }
-    if (active_watermark != kMaxWatermark) followed = std::max(followed, active_watermark);
-  }
+  if (progress.is_idle) followed = std::max(followed, FindFollowedWatermark(scan));
   return std::max(progress.watermark, followed);
 }
 
@@ -291,6 +308,16 @@ void StepMerger::PropagateIdleness(Table& table, int64_t step, std::map<int, Tab
   }
   if (!is_first_node_) return;
   epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kPropagateIdleness,
+                                                  .partition_id = MakePartitionId(table.table_index, 0),
+                                                  .step = step});
+}
+
+// The override lets the steps of an earlier release replay as they ran.
+void StepMerger::FollowIdleTables(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const {
+  if (tables_.size() == 1 || step < table.following_step || std::exchange(table.progress.follows_idle_tables, true))
+    return;
+  if (!is_first_node_) return;
+  epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kFollowIdleTables,
                                                   .partition_id = MakePartitionId(table.table_index, 0),
                                                   .step = step});
 }

@@ -39,6 +39,7 @@ class StepMerger {
     TableClockRule clock_rule;
     std::deque<WatermarkOverride> replayed_passes;
     int64_t propagation_step = kMaxWatermark;  // See WatermarkOverride::Kind::kPropagateIdleness.
+    int64_t following_step = kMaxWatermark;    // See WatermarkOverride::Kind::kFollowIdleTables.
   };
 
   // One SourceStep.
@@ -60,8 +61,10 @@ class StepMerger {
   void LabelSlices(const Table& table, std::span<const StepSummary> steps, std::span<const int64_t> step_numbers,
                    std::map<int, TableEpoch>& epochs) const;
   void RecordPass(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
+  int64_t FindFollowedWatermark(const ScanWatermark& scan) const;
   int64_t UpdateScanWatermark(const Output& output, size_t scan_index);
   void PropagateIdleness(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
+  void FollowIdleTables(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
   int64_t UpdateFloor(const WatermarkTree& tree, size_t node_index);
   void ReportChange(const Output& output, size_t node_index, int64_t watermark, std::map<int, TableEpoch>& epochs);
   void ResetFuturePasses(int64_t wall_time_ms, std::map<int, TableEpoch>& epochs);

@@ -1,11 +1,23 @@
 """An operator over the results of other operators does not wait for those of an idle table."""
 
+import pytest
 from background_process import RunningJob
-from event_jobs import UNION_QUERY, format_event, read_audit, verify_job, write_two_table_job
+from case_variants import check_case
+from event_jobs import (
+    EVENT_COLUMNS,
+    UNION_QUERY,
+    ObservedJob,
+    format_event,
+    read_audit,
+    verify_job,
+    write_two_table_job,
+)
 from kafka_driver import Message
-from kafka_jobs import create_topic, get_table_options, read_file_rows
+from kafka_jobs import create_topic, format_options, get_table_options, read_file_rows
 from kafka_progress_jobs import COUNTS, format_join_query
-from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
+from known_bugs import mark_known_bug
+from lockstep_command import PROJECT_ROOT, REFUSED_STATUS, prepare_job, read_committed_rows, run_lockstep
+from recorded_cases import read_expected_rows
 
 
 def test_idle_timeout_can_be_added_and_removed_between_runs(kafka, driver, tmp_path):
@@ -54,6 +66,56 @@ def test_an_added_join_skips_a_table_that_is_already_idle(kafka, driver, tmp_pat
         job.stop()
     assert [(row["event_count"], row["total_score"]) for row in read_file_rows(tmp_path)] == [(1, None)]
     verify_job(tmp_path)
+
+
+def test_idle_union_emits_its_due_windows_before_a_join_skips_it(kafka, driver, tmp_path):
+    """`events` is ahead of `others`, and becomes idle first."""
+    options = {}
+    for name, idle_timeout, seconds in [
+        ("events", "300 ms", (2, 22, 32)),
+        ("others", "4 s", (2,)),
+        ("busy", None, (2,)),
+    ]:
+        topic = create_topic(driver)
+        driver.produce(topic, [Message(format_event(second)) for second in seconds])
+        options[name] = get_table_options(kafka, topic) | {"scan.watermark.idle-timeout": idle_timeout}
+    query = (
+        f"SELECT a.window_end, a.k, a.event_count, b.score FROM ({COUNTS.format('all_events')}) a LEFT JOIN "
+        "(SELECT * FROM TABLE(TUMBLE(TABLE busy, DESCRIPTOR(t), INTERVAL '10' SECOND))) b "
+        "ON a.k = b.k AND a.window_start = b.window_start AND a.window_end = b.window_end"
+    )
+    path = write_two_table_job(tmp_path, options["events"], options["others"], {"results": query}) / "job.sql"
+    path.write_text(
+        f"CREATE TABLE busy ({EVENT_COLUMNS}) WITH ({format_options(options['busy'])});\n{path.read_text()}"
+    )
+
+    def count_idle_tables():
+        return len({entry["table"] for entry in read_audit(tmp_path, "--overrides") if entry["kind"] == "idle"})
+
+    with ObservedJob(tmp_path, "--nodes", 2) as job:
+        job.wait_until(lambda: count_idle_tables() == 2, "two idle tables")
+        driver.produce(options["busy"]["topic"], [Message(format_event(62))])
+        job.wait_for_input(6)
+        job.wait_until(lambda: len(read_file_rows(tmp_path)) == 2, "the window that only `events` has passed")
+        job.stop()
+    assert sorted(row["event_count"] for row in read_file_rows(tmp_path)) == [1, 2]
+    verify_job(tmp_path)
+
+
+def test_overrides_of_an_earlier_release_do_not_advance_an_idle_union(tmp_path):
+    """Without `follow_idle_tables`, the union keeps the one row that Flink drops."""
+    case = PROJECT_ROOT / "tests/cases/append_order_idle_union_all_idle"
+    prepare_job(case, tmp_path)
+    lines = (case / "overrides.jsonl").read_text().splitlines(keepends=True)
+    (tmp_path / "earlier.jsonl").write_text("".join(line for line in lines if "follow_idle_tables" not in line))
+    run_lockstep(tmp_path, "run", "job.sql", "--overrides", "earlier.jsonl")
+    assert len(read_file_rows(tmp_path)) == len(read_expected_rows(case)["results"]) + 1
+
+
+@mark_known_bug(85)
+@pytest.mark.parametrize("name", ["union_branch_behind", "union_active_input_ends", "join_active_input_ends"])
+def test_operator_drops_the_rows_of_a_reactivated_table_as_flink_does(name, tmp_path):
+    check_case(PROJECT_ROOT / "tests/known_bug_cases" / f"idle_{name}", tmp_path, "run")
 
 
 def test_hop_over_united_results_is_refused_only_with_an_idle_timeout(kafka, tmp_path):
