@@ -193,6 +193,8 @@ PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   options.first_chained_start_id = spec.first_chained_start_id();
   for (const proto::StateName& name : spec.state_names()) {
     options.state_names[name.key()] = {name.key(), name.state_id(), name.member_id(), name.is_adopted()};
+    options.state_names[name.key()].input_state_ids.assign(name.input_state_ids().begin(),
+                                                           name.input_state_ids().end());
   }
   return options;
 }
@@ -203,6 +205,7 @@ void AddStateName(const StateName& name, proto::JobSpec& spec) {
   entry.set_state_id(name.state_id);
   entry.set_member_id(name.member_id);
   entry.set_is_adopted(name.is_adopted);
+  entry.mutable_input_state_ids()->Assign(name.input_state_ids.begin(), name.input_state_ids.end());
 }
 
 void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec) {

@@ -7,6 +7,7 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_plan.h"
 #include "job_change/due_results.h"
+#include "job_change/idle_input_state.h"
 #include "job_change/job_change.h"
 #include "job_change/ordered_results.h"
 #include "job_change/plan_continuation.h"
@@ -49,6 +50,7 @@ JobEdit ApplyPlan(ObjectStore& store, const proto::JobRecord& record, proto::Man
   if (!assumes_clean_stop) {
     ProtectDueResults(store, plan, has_failed, manifest, changes);
     ProtectOrderedResults(store, plan, manifest);
+    KeepIdleInputState(store, plan, manifest);
   }
   JobEdit edit{std::move(plan), std::move(manifest), std::move(changes)};
   VerifyQueryIds(edit);

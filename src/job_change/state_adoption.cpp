@@ -223,7 +223,8 @@ class StateAdopter {
     const PhysicalPlan plan = CreatePlan(plan_.logical_plan, hoistings_);
     const PhysicalPlan earlier_plan = CreatePlan(earlier_plan_, earlier_hoistings_);
 
-    std::map<int, std::map<std::string, std::string>> keys_by_query;  // From each new key to its earlier one.
+    std::map<int, std::map<std::string, std::string>> keys_by_query;    // From each new key to its earlier one.
+    std::map<std::string, std::vector<std::string>> earlier_input_ids;  // By earlier key.
     std::map<std::string, std::set<std::string>> successor_keys;
     std::map<std::string, std::set<std::string>> predecessor_keys;
     for (int index = 0; index < std::ssize(result_.saved_indexes); ++index) {
@@ -237,6 +238,7 @@ class StateAdopter {
                 ? manifest_.spec().queries(result_.saved_indexes[index]).outline().state_keys().at(position)
                 : earlier_names[position].key;
         keys[names[position].key] = earlier_key;
+        earlier_input_ids[earlier_key] = earlier_names[position].input_state_ids;
         successor_keys[earlier_key].insert(names[position].key);
         predecessor_keys[names[position].key].insert(earlier_key);
       }
@@ -265,6 +267,7 @@ class StateAdopter {
         StateName& name = result_.names.emplace(key, saved_names.at(earlier_key)).first->second;
         name.key = key;
         name.is_adopted = true;
+        if (name.input_state_ids.empty()) name.input_state_ids = earlier_input_ids.at(earlier_key);
       }
     }
     std::ranges::copy_if(matched_indexes_, std::back_inserter(conflicting_indexes),

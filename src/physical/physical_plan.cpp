@@ -34,6 +34,7 @@ struct SharedOperator {
   std::multiset<int> query_indexes;  // One element for each use, so that late rows are counted as without sharing.
   StreamId output;
   std::map<size_t, int> idle_input_node_indexes;  // By the index of the producer.
+  std::vector<int> boundary_node_indexes;         // Of the operators that assign its watermark to boundary rows.
 };
 
 // Aggregates that read the same streams.
@@ -89,7 +90,7 @@ class PhysicalPlanner {
       max_depth = std::max(max_depth, root.depth);
     }
     for (int depth = 1; depth <= max_depth; ++depth) PlanOperators(depth);
-    for (const SharedOperator* shared : ordered_operators_) AssignIdleInputStateIds(*shared);
+    for (const SharedOperator* shared : ordered_operators_) AssignInputStateIds(*shared);
     operator_scans_.clear();
     watermark_nodes_.clear();
     for (int index = 0; index < std::ssize(roots); ++index) {
@@ -252,6 +253,7 @@ class PhysicalPlanner {
     OperatorStep step{
         .inputs = {{.streams = std::move(rows)}, {.streams = {PlanWatermarkChanges(node)}, .is_ordered = true}},
         .distribution = Distribution::kSingle,
+        .is_idle_input = true,
         .query_indexes = {{consumer.query_indexes.begin(), consumer.query_indexes.end()}},
         .create_operator = [input](const OperatorContext&) { return CreateIdleInputOperator(input); }};
     consumer.idle_input_node_indexes[producer_index] = static_cast<int>(plan_.nodes.size());
@@ -260,15 +262,22 @@ class PhysicalPlanner {
   }
 
   // They derive from the consumer's StateName, so an edit that keeps its state also keeps the rows that wait before it.
-  void AssignIdleInputStateIds(const SharedOperator& consumer) {
+  void AssignInputStateIds(const SharedOperator& consumer) {
+    if (consumer.idle_input_node_indexes.empty() && consumer.boundary_node_indexes.empty()) return;
+    const auto get_step = [&](int node_index) -> OperatorStep& {
+      return std::get<OperatorStep>(plan_.nodes[node_index].step);
+    };
+    StreamId output = consumer.output;
+    while (const auto* transform = std::get_if<TransformStep>(&plan_.nodes[output.node_index].step))
+      output = transform->input;
+    StateName& name = get_step(output.node_index).state_names.at(output.output_index);
     for (const auto& [producer_index, node_index] : consumer.idle_input_node_indexes) {
-      StreamId output = consumer.output;
-      while (const auto* transform = std::get_if<TransformStep>(&plan_.nodes[output.node_index].step))
-        output = transform->input;
-      const StateName& name =
-          std::get<OperatorStep>(plan_.nodes[output.node_index].step).state_names.at(output.output_index);
-      std::get<OperatorStep>(plan_.nodes[node_index].step).state_id =
+      get_step(node_index).state_id =
           ComputeStateId(fmt::format("idle producer {} of {} {}", producer_index, name.state_id, name.member_id));
+    }
+    for (size_t index = 0; const int node_index : consumer.boundary_node_indexes) {
+      if (index == name.input_state_ids.size()) name.input_state_ids.push_back(get_step(node_index).state_id);
+      get_step(node_index).state_id = name.input_state_ids[index++];
     }
   }
 
@@ -375,6 +384,8 @@ class PhysicalPlanner {
         .create_operator = [nodes = watermark_nodes_, producer_index](const OperatorContext&) {
           return CreateConsumerWatermarkOperator(nodes, nodes.back().input_indexes.at(producer_index));
         }};
+    operators_.at({operator_identity_, node.scan_mode})
+        .boundary_node_indexes.push_back(static_cast<int>(plan_.nodes.size()));
     plan_.nodes.push_back({"Assign the consumer's watermark", std::move(step)});
     return {create_view(other_rows), create_view({static_cast<int>(plan_.nodes.size()) - 1})};
   }

@@ -117,6 +117,7 @@ struct OperatorStep {
   bool can_rewrite_results = false;  // See Operator::RewriteResults.
   // Queries can join and leave it under one `state_id`, which changes the columns and the filter of its input.
   bool is_shareable = false;
+  bool is_idle_input = false;  // See native/idle_input_operator.h.
   // A filter may share an input column with an equal key or argument, unless another operator has its comparisons too.
   bool has_job_dependent_input = false;
   TrailingRows trailing_rows = TrailingRows::kNone;

@@ -20,7 +20,8 @@ StateName FindOrCreateStateName(const StateNames& assigned_names, const std::str
                                 const std::string& signature, std::string_view operator_identity) {
   const std::string key = ComputeStateId(layout + signature);
   if (const auto assigned = assigned_names.find(key); assigned != assigned_names.end())
-    return {key, assigned->second.state_id, assigned->second.member_id, assigned->second.is_adopted, layout};
+    return {key,    assigned->second.state_id, assigned->second.member_id,      assigned->second.is_adopted,
+            layout, /*grouping_signature=*/{}, assigned->second.input_state_ids};
   return {key, operator_identity.empty() ? key : ComputeStateId(operator_identity),
           XXH3_64bits(signature.data(), signature.size()), /*is_adopted=*/false, layout};
 }

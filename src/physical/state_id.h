@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "types/order_key.h"
 
@@ -26,6 +27,9 @@ struct StateName {
   // These two are not stored.
   std::string layout;              // How the operator encodes the state, apart from its node's parameters.
   std::string grouping_signature;  // For an aggregate: its input, keys and time.
+  // Stored: the ids of the operators that hold its boundary rows (native/consumer_watermark.h), by input. Empty in a
+  // name of release 0.4.0.
+  std::vector<std::string> input_state_ids;
 };
 
 using StateNames = std::map<std::string, StateName>;  // By key.

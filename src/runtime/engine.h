@@ -27,7 +27,7 @@ struct Assignment {
   KeyGroupMap key_groups{1};
   std::map<int, std::vector<AssignedPartition>> partitions;  // By table index, then by partition index.
   std::set<uint32_t> separate_scopes;                        // See PlannerOptions.
-  std::set<int> propagating_tables;  // The indexes of those with TableProgress::propagates_idleness.
+  std::set<int> propagating_tables;  // The indexes of those with `propagates_idleness` or `stays_skippable`.
   int min_parallelism = 1;           // Of all nodes.
 };
 

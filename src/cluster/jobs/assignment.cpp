@@ -210,7 +210,9 @@ Assignment DecodeAssignment(const proto::Placement& placement, const proto::Mani
     }
   }
   for (const proto::PartitionProgress& progress : manifest.progress()) {
-    if (progress.append().table().propagates_idleness()) assignment.propagating_tables.insert(progress.table_index());
+    const proto::TableProgress& table = progress.append().table();
+    if (table.propagates_idleness() || table.stays_skippable())
+      assignment.propagating_tables.insert(progress.table_index());
   }
   return assignment;
 }
