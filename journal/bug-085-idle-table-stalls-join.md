@@ -99,7 +99,7 @@ from a `follow_idle_tables` override on, which a table gets when it first become
 
 Applying the rule only below a skipping operator would have made a union's rows depend on the job's other queries. Applying it everywhere also gives Flink's rows for two of the five forms that kept more rows.
 
-Three forms stay open by choice, with expected failures in `test_idle_tables.py`. Flink's rows would drop punctual records there: the retries of a reactivated branch of a union, and all
+Three forms stay open by choice, with expected failures in `test_known_bug_cases.py`. Flink's rows would drop punctual records there: the retries of a reactivated branch of a union, and all
 later records of an idle table once the active inputs of its union or join have ended.
 
 With `--idle-tables`, 80 generated jobs agree between the engines, and 60 between the reference and Flink, now with joins of two tables' own rows.

@@ -1,8 +1,6 @@
 """An operator over the results of other operators does not wait for those of an idle table."""
 
-import pytest
 from background_process import RunningJob
-from case_variants import check_case
 from event_jobs import (
     EVENT_COLUMNS,
     UNION_QUERY,
@@ -15,7 +13,6 @@ from event_jobs import (
 from kafka_driver import Message
 from kafka_jobs import create_topic, format_options, get_table_options, read_file_rows
 from kafka_progress_jobs import COUNTS, format_join_query
-from known_bugs import mark_known_bug
 from lockstep_command import PROJECT_ROOT, REFUSED_STATUS, prepare_job, read_committed_rows, run_lockstep
 from recorded_cases import read_expected_rows
 
@@ -110,12 +107,6 @@ def test_overrides_of_an_earlier_release_do_not_advance_an_idle_union(tmp_path):
     (tmp_path / "earlier.jsonl").write_text("".join(line for line in lines if "follow_idle_tables" not in line))
     run_lockstep(tmp_path, "run", "job.sql", "--overrides", "earlier.jsonl")
     assert len(read_file_rows(tmp_path)) == len(read_expected_rows(case)["results"]) + 1
-
-
-@mark_known_bug(85)
-@pytest.mark.parametrize("name", ["union_branch_behind", "union_active_input_ends", "join_active_input_ends"])
-def test_operator_drops_the_rows_of_a_reactivated_table_as_flink_does(name, tmp_path):
-    check_case(PROJECT_ROOT / "tests/known_bug_cases" / f"idle_{name}", tmp_path, "run")
 
 
 def test_hop_over_united_results_is_refused_only_with_an_idle_timeout(kafka, tmp_path):
