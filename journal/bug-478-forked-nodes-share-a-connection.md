@@ -18,3 +18,5 @@ The invariant: only the process that opened a session uses it.
 
 The pool of S3 handles was already replaced at a fork. PostgreSQL's had the same fault, found by reading and not reproduced. Its key now
 includes the process id, since closing an inherited session there would also end it for the parent.
+
+The PostgreSQL half has the test `test_forked_nodes_do_not_use_the_session_of_the_admission`, which fails with release 0.4.0.
