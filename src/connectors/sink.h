@@ -37,6 +37,8 @@ struct SinkProperties {
   std::string staged_layout;
   // If not empty, a new sink whose input does not end is refused with this message.
   std::string unbounded_input_error;
+  // Of a filesystem sink: its absolute path without links, or its S3 location, with a final '/'.
+  std::string directory;
   // nullptr if the sink has no servers of its own.
   std::shared_ptr<const ServerMonitor> server_monitor;
 };

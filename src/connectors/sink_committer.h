@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -88,6 +89,8 @@ struct ClaimedDestination {
   std::string description;               // For that refusal.
 };
 
+class SinkCommitter;
+
 // Says that all shards of a destination have published their output up to a checkpoint.
 struct PublishedOutput {
   std::string job_id;
@@ -99,6 +102,11 @@ struct PublishedOutput {
   bool is_last = false;                             // The job is stopping or has finished.
   std::function<void()> confirm_ownership = [] {};  // As in PublisherOptions.
   std::vector<PublishedUnit> published_units;       // Likewise, and of this attempt.
+  // Of all the job's tables that write the destination. If it is empty, the callee's is the only one.
+  std::vector<std::shared_ptr<const SinkCommitter>> committers;
+  // The job's sinks in directories below the destination are visible up to this checkpoint.
+  uint64_t nested_checkpoint_id = UINT64_MAX;
+  std::map<std::string, int64_t> nested_watermarks;  // Of their markers, by SinkProperties::directory.
 };
 
 // Makes a sink's staged bytes visible exactly once. The methods are in the order in which a job calls them.

@@ -80,6 +80,27 @@ const SchemaField* FindNestedField(const std::vector<SchemaField>& fields, const
   return entry != fields.end() ? &*entry : nullptr;
 }
 
+// Arrow refuses a whole file if one of its maps has optional keys, as Athena and older Trino write them, and has no
+// public way to change a file's schema. A list of pairs has the same levels and columns.
+class MapAnnotationEditor : public parquet::schema::Node {
+ public:
+  static void ConvertMapsWithOptionalKeys(Node& node) {
+    if (!node.is_group()) return;
+    const auto& group = static_cast<const parquet::schema::GroupNode&>(node);
+    for (int index = 0; index < group.field_count(); ++index) ConvertMapsWithOptionalKeys(*group.field(index));
+    if (!node.logical_type()->is_map() || group.field_count() != 1 || !group.field(0)->is_group()) return;
+    const auto& entry = static_cast<const parquet::schema::GroupNode&>(*group.field(0));
+    if (entry.field_count() == 2 && entry.field(0)->is_optional())
+      node.*& MapAnnotationEditor::logical_type_ = parquet::LogicalType::List();
+  }
+};
+
+bool HasMapEntries(const arrow::DataType& type) {
+  if (type.id() != arrow::Type::LIST) return type.id() == arrow::Type::MAP;
+  const arrow::Field& entry = *type.field(0);
+  return !entry.nullable() && entry.type()->id() == arrow::Type::STRUCT && entry.type()->num_fields() == 2;
+}
+
 class ParquetReader final : public BulkReader {
  public:
   ParquetReader(RandomAccessInput input, const Schema& columns) {
@@ -144,6 +165,7 @@ class ParquetReader final : public BulkReader {
       if (row_count < 0 || __builtin_add_overflow(row_count_, row_count, &row_count_))
         throw parquet::ParquetException("row group ", index, " has the row count ", row_count);
     }
+    MapAnnotationEditor::ConvertMapsWithOptionalKeys(*metadata_->schema()->schema_root());
     // With the schema that PyArrow stores, Arrow would return dictionaries, views and other forms of the same values.
     if (const auto& entries = metadata_->key_value_metadata(); entries && entries->Contains("ARROW:schema")) {
       CheckStatus(std::const_pointer_cast<arrow::KeyValueMetadata>(entries)->Delete("ARROW:schema"));
@@ -187,7 +209,7 @@ class ParquetReader final : public BulkReader {
             BindField(name + '.' + child.name, child.type, FindNestedField(stored->children, child.name)));
       }
     } else if ((type.kind == TypeKind::kArray && stored_type.id() == arrow::Type::LIST) ||
-               (type.kind == TypeKind::kMap && stored_type.id() == arrow::Type::MAP)) {
+               (type.kind == TypeKind::kMap && HasMapEntries(stored_type))) {
       const auto& stored_children = type.kind == TypeKind::kMap ? stored->children.at(0).children : stored->children;
       for (size_t index = 0; index < type.fields.size(); ++index) {
         field.children.push_back(BindField(name + "[]", type.fields[index].type, &stored_children.at(index)));

@@ -11,6 +11,7 @@
 #include "cluster/publishing/marker_baselines.h"
 #include "cluster/publishing/output_publisher.h"
 #include "cluster/publishing/ownership_check.h"
+#include "connectors/filesystem/nested_sinks.h"
 #include "connectors/gap_acknowledgement.h"
 #include "connectors/sink_committer.h"
 #include "job_change/query_change.h"
@@ -36,6 +37,16 @@ std::map<TableId, std::vector<QueryId>> GroupQueriesBySink(const PhysicalPlan& p
   return sink_queries;
 }
 
+std::vector<std::shared_ptr<const SinkCommitter>> ListCommitters(const PhysicalPlan& plan,
+                                                                 const std::set<int>& table_indexes) {
+  std::vector<std::shared_ptr<const SinkCommitter>> committers;
+  for (const int table_index : table_indexes) {
+    const std::shared_ptr<const Sink>& sink = plan.connectors.sinks.at(table_index);
+    committers.emplace_back(sink, &sink->GetCommitter());
+  }
+  return committers;
+}
+
 // The result ignores gaps.
 MarkerWatermarks GetDestinationWatermarks(const std::map<TableId, std::vector<QueryId>>& sink_queries,
                                           const proto::PendingCheckpoint& checkpoint,
@@ -55,6 +66,7 @@ MarkerWatermarks GetDestinationWatermarks(const std::map<TableId, std::vector<Qu
 int64_t GetDrainedWatermark(const PhysicalPlan& plan, const proto::JobRecord& job, const proto::Manifest& manifest,
                             int table_index) {
   std::set<int> table_indexes = ListTablesOfDestination(job, table_index);
+  table_indexes.merge(FindNestedSinks(plan.connectors.sinks)[table_index]);
   std::erase_if(table_indexes, [&](int index) { return !plan.connectors.sinks.contains(index); });
   return std::min(
       GetDestinationWatermarks(GroupQueriesBySink(plan, manifest.spec()), *manifest.pending().rbegin(), table_indexes)
@@ -85,6 +97,19 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
     destinations_.back().claimed_id = FindDestinationId(job, id);
     if (id >= 0) destinations_.back().gaps = ListGaps(destinations_.back());
   }
+  for (const auto& [outer_index, inner_indexes] : FindNestedSinks(plan_->connectors.sinks)) {
+    for (const int table_index : GetDestination(outer_index).shared_table_indexes) {
+      GetDestination(table_index).inner_table_indexes.insert(inner_indexes.begin(), inner_indexes.end());
+      for (const int inner_index : inner_indexes) GetDestination(inner_index).outer_table_indexes.insert(table_index);
+    }
+  }
+}
+
+CompletenessTracker::Destination& CompletenessTracker::GetDestination(int table_index) {
+  const auto sink = std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id);
+  LOCKSTEP_CHECK(sink != destinations_.end() && sink->destination_id == table_index, "table {} is not a sink",
+                 table_index);
+  return *sink;
 }
 
 std::vector<OutputGap> CompletenessTracker::ListGaps(const Destination& sink) const {
@@ -143,12 +168,10 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   if (sink.is_writing) return;
   uint64_t published_id = sink.checkpoint_id;
   for (const int table_index : sink.shared_table_indexes) {
-    const auto other = std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id);
-    LOCKSTEP_CHECK(other != destinations_.end() && other->destination_id == table_index, "table {} is not a sink",
-                   table_index);
+    const Destination& other = GetDestination(table_index);
     // The tables of one path would roll the same files at once, and delete each other's staged content.
-    if (other->is_writing && plan_->connectors.sinks.at(table_index)->GetProperties().records_checkpoints) return;
-    published_id = std::min(published_id, other->checkpoint_id);
+    if (other.is_writing && plan_->connectors.sinks.at(table_index)->GetProperties().records_checkpoints) return;
+    published_id = std::min(published_id, other.checkpoint_id);
   }
   const auto& pending = manifest_->pending();
   const auto checkpoint = std::find_if(pending.rbegin(), pending.rend(), [&](const proto::PendingCheckpoint& entry) {
@@ -156,17 +179,34 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   });
   if (checkpoint == pending.rend()) return;
   const std::pair position(checkpoint->checkpoint_id(), is_draining_ && published_id == manifest_->checkpoint_id());
-  if (position <= sink.finalized_position) return;
-  const MarkerWatermarks watermarks = GetDestinationWatermarks(sink_queries_, *checkpoint, sink.shared_table_indexes);
+  if (position < sink.finalized_position || (position == sink.finalized_position && !sink.has_inner_progress)) return;
+  sink.has_inner_progress = false;
+  MarkerWatermarks watermarks = GetDestinationWatermarks(sink_queries_, *checkpoint, sink.shared_table_indexes);
+  const int64_t own_watermark = watermarks.watermark;
+  uint64_t nested_checkpoint_id = UINT64_MAX;
+  std::map<std::string, int64_t> nested_watermarks;
+  for (const int table_index : sink.inner_table_indexes) {
+    const Destination& inner = GetDestination(table_index);
+    watermarks = {std::min(watermarks.watermark, GetCompleteWatermark(table_index)),
+                  std::min(watermarks.output_watermark, inner.watermarks.output_watermark)};
+    nested_checkpoint_id = std::min(nested_checkpoint_id, inner.visible_checkpoint_id);
+    int64_t& watermark =
+        nested_watermarks.try_emplace(plan_->connectors.sinks.at(table_index)->GetProperties().directory, kMaxWatermark)
+            .first->second;
+    watermark = std::min(watermark, GetCompleteWatermark(table_index));
+  }
   const PublishedOutput output{.job_id = job_id_,
                                .history = history_,
                                .checkpoint_id = position.first,
-                               .watermark = watermarks.watermark,
+                               .watermark = own_watermark,
                                .watermark_limit = FindWatermarkLimit(sink.gaps),
                                .wall_time_ms = environment_.GetWallTimeMs(),
                                .is_last = position.second,
                                .confirm_ownership = confirm_ownership_,
-                               .published_units = DecodePublishedUnits(published_units_, sink.claimed_id)};
+                               .published_units = DecodePublishedUnits(published_units_, sink.claimed_id),
+                               .committers = ListCommitters(*plan_, sink.shared_table_indexes),
+                               .nested_checkpoint_id = nested_checkpoint_id,
+                               .nested_watermarks = std::move(nested_watermarks)};
   const CompletenessMarker marker{.job_id = job_id_,
                                   .checkpoint_id = output.checkpoint_id,
                                   .output_watermark = watermarks.output_watermark,
@@ -183,27 +223,32 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     // The other tables of the destination go first, in rotation.
     std::vector<int> table_indexes(sink.shared_table_indexes.begin(), sink.shared_table_indexes.end());
     std::ranges::rotate(table_indexes, std::ranges::upper_bound(table_indexes, sink.destination_id));
-    for (const int table_index : table_indexes)
-      UpdateMarker(*std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id));
+    for (const int table_index : table_indexes) UpdateMarker(GetDestination(table_index));
+    for (const int table_index : sink.outer_table_indexes) UpdateMarker(GetDestination(table_index));
     on_progress_();
   };
   scope_.RunBlocking(
       [connector = plan_->connectors.sinks.at(sink.destination_id), output, marker, watermarks,
-       previous = sink.watermarks] {
+       previous = sink.watermarks]() -> std::optional<MarkerWatermarks> {
         const MarkerWatermarks next{std::max(previous.watermark, watermarks.watermark),
                                     std::max(previous.output_watermark, watermarks.output_watermark)};
-        if (!connector->GetCommitter().FinalizeOutput(output) || next == previous) return previous;
-        connector->GetCommitter().PublishCompleteness(marker);
+        if (!connector->GetCommitter().FinalizeOutput(output)) return std::nullopt;
+        if (next != previous) connector->GetCommitter().PublishCompleteness(marker);
         return next;
       },
-      [&sink, position, finish_write](const MarkerWatermarks& published) {
-        sink.watermarks = published;
+      [this, &sink, position, nested_checkpoint_id, finish_write](const std::optional<MarkerWatermarks>& published) {
+        if (published) {
+          sink.watermarks = *published;
+          sink.visible_checkpoint_id = std::min(position.first, nested_checkpoint_id);
+          for (const int table_index : sink.outer_table_indexes) GetDestination(table_index).has_inner_progress = true;
+        }
         sink.finalized_position = position;
         sink.failure_count = 0;
         finish_write();
       },
       [this, &sink, finish_write](const proto::Failure& failure) {
         if (!IsTransient(failure)) return on_failure_(failure);
+        sink.has_inner_progress = !sink.inner_table_indexes.empty();
         spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
         scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
       });

@@ -56,9 +56,15 @@ class CompletenessTracker {
     bool is_writing = false;
     int failure_count = 0;
     std::optional<uint64_t> claimed_id;  // See FindDestinationId.
+    uint64_t visible_checkpoint_id = 0;  // As of the last FinalizeOutput that left nothing hidden.
+    // The sinks in directories below and above this one. A marker covers only what those below have made visible.
+    std::set<int> inner_table_indexes;
+    std::set<int> outer_table_indexes;
+    bool has_inner_progress = false;  // Since the last FinalizeOutput began.
   };
 
   std::vector<OutputGap> ListGaps(const Destination& sink) const;
+  Destination& GetDestination(int table_index);
   void UpdateMarkers();
   void UpdateMarker(Destination& sink);
 

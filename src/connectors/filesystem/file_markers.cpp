@@ -74,7 +74,9 @@ uint64_t ReadPublishedCheckpointId(ObjectStore& store) {
 void RecordPublishedCheckpoint(ObjectStore& store, const PublishedOutput& output) {
   const std::optional<FileCommit> commit = ReadLastFileCommit(store);
   if (!commit || !output.history.ContainsCheckpoint(commit->checkpoint)) return;
-  const uint64_t checkpoint_id = std::min(output.checkpoint_id, commit->checkpoint.checkpoint_id);
+  const uint64_t checkpoint_id =
+      std::min({output.checkpoint_id, output.nested_checkpoint_id, commit->checkpoint.checkpoint_id});
+  if (output.nested_checkpoint_id == 0) return;
   const std::vector<ObjectInfo> files = store.List(kPublishedPrefix, "");
   if (!files.empty() && ParseKeyNumber(files.back()) >= checkpoint_id) return;
   CreateObject(store, fmt::format("{}{:012}", kPublishedPrefix, checkpoint_id), "");

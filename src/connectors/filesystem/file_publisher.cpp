@@ -113,7 +113,7 @@ class FilePublisher final : public SinkPublisher {
       });
     }
     for (auto& [directory, parts] : contents) {
-      if (sink_->commit_policy) MarkPartitionOpen(store_, directory, checkpoint_id);
+      if (sink_->commit_policy) MarkPartitionOpen(store_, *sink_->commit_policy, directory, checkpoint_id);
       if (rolls_files_) {
         CreatePendingFile(*sink_, checkpoint_id, directory + name, parts);
       } else {

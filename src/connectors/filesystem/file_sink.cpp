@@ -96,20 +96,30 @@ class FileCommitter final : public SinkCommitter {
   bool FinalizeOutput(const PublishedOutput& output) const override {
     const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
     if (!directory) throw MakeMissingClaimError(fmt::format("{} or its file {}", description_, kDirectoryIdentityKey));
-    std::vector<DuePartition> due_partitions;
-    if (options_->commit_policy) due_partitions = FindDuePartitions(*store_, *options_->commit_policy, output);
+    const std::vector<DuePartition> due_partitions = FindDuePartitions(*store_, ListCommitPolicies(output), output);
     if (!due_partitions.empty() && !ContainsLastFileCommit(*store_, output.history)) return false;
     const RollOutcome outcome =
         directory->rolls_files ? RollFiles(*options_, *directory, output, due_partitions) : RollOutcome::kAllVisible;
     if (outcome == RollOutcome::kOtherBranch) return false;
     if (outcome == RollOutcome::kAllVisible) RecordPublishedCheckpoint(*store_, output);
-    for (const DuePartition& partition : due_partitions) CommitPartition(*store_, *options_->commit_policy, partition);
+    for (const DuePartition& partition : due_partitions) CommitPartition(*store_, partition);
     return outcome == RollOutcome::kAllVisible;
   }
 
   void PublishCompleteness(const CompletenessMarker& marker) const override { WriteFileMarker(*options_, marker); }
 
  private:
+  PartitionCommitPolicies ListCommitPolicies(const PublishedOutput& output) const {
+    PartitionCommitPolicies policies;
+    const auto add_policy = [&](const FileCommitter* committer) {
+      if (committer == nullptr) return;
+      if (const auto& policy = committer->options_->commit_policy) policies[policy->id] = &*policy;
+    };
+    add_policy(this);
+    for (const auto& committer : output.committers) add_policy(dynamic_cast<const FileCommitter*>(committer.get()));
+    return policies;
+  }
+
   void ClaimOwnership(const SinkClaim& claim) const {
     std::optional<std::string> owner = store_->Read(kClaimKey);
     if (!owner) owner = FindOtherWriter(*store_, claim.job_id);
@@ -155,6 +165,7 @@ std::shared_ptr<const Sink> AssembleFileSink(FileSinkOptions sink_options,
                             .records_checkpoints = true,
                             .needs_watermarks = policy && policy->extract_partition_time,
                             .staged_layout = options->format->GetFileHeader(),
+                            .directory = options->directory,
                             .server_monitor = volume_monitor};
   if (policy && !policy->has_explicit_timing) {
     properties.unbounded_input_error = fmt::format(
@@ -191,9 +202,13 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
   const std::filesystem::path directory =
       (absolute(context.working_directory / path) / "").lexically_normal().parent_path();
   sink_options.has_partition_path = absl::StrContains(directory.filename().native(), '=');
+  sink_options.directory = path.substr(0, path.find_last_not_of('/') + 1) + '/';
   if (std::error_code error; !sink_options.is_on_s3) {
+    const std::filesystem::path root = absolute(context.working_directory / ParseDirectoryLocation(path).value());
+    sink_options.directory = (weakly_canonical(root, error) / "").native();
     sink_options.has_partition_path |= absl::StrContains(weakly_canonical(directory, error).filename().native(), '=');
   }
+  if (sink_options.commit_policy) sink_options.commit_policy->sink_directory = sink_options.directory;
   sink_options.partitioning.is_on_s3 = sink_options.is_on_s3;
   sink_options.partitioning.max_directory_size =
       (sink_options.is_on_s3 ? kMaxS3KeySize - std::ssize(path)

@@ -19,6 +19,7 @@ struct RollingPolicy {
 struct FileSinkOptions {
   std::shared_ptr<ObjectStore> store;
   std::string description;  // For messages: the path and the table.
+  std::string directory;    // See SinkProperties.
   std::string extension;
   FilePartitioning partitioning;
   std::shared_ptr<const Format> format;

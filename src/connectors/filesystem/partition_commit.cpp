@@ -1,6 +1,7 @@
 #include "connectors/filesystem/partition_commit.h"
 
 #include <absl/strings/str_replace.h>
+#include <xxhash.h>
 
 #include <map>
 
@@ -53,7 +54,12 @@ int64_t ComputePartitionEnd(const PartitionCommitPolicy& policy, int64_t local_t
 
 bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, const PublishedOutput& output,
                     const std::string& directory) {
-  const int64_t watermark = std::min(output.watermark, output.watermark_limit);
+  int64_t watermark = std::min(output.watermark, output.watermark_limit);
+  const std::string path = policy.sink_directory + directory;
+  for (const auto& [nested_path, nested_watermark] : output.nested_watermarks) {
+    if (path.starts_with(nested_path) || nested_path.starts_with(path))
+      watermark = std::min(watermark, nested_watermark);
+  }
   if (watermark == kMaxWatermark) return true;
   if (policy.extract_partition_time) {
     const std::optional<int64_t> time = policy.extract_partition_time(directory);
@@ -66,6 +72,29 @@ bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, con
     store.Delete(GetOpenTimeKey(directory));  // A clock was ahead, so the delay starts again.
   }
   return open_time && output.wall_time_ms - std::stoll(*open_time) > policy.delay_ms;
+}
+
+// A mark of an earlier release or of an edited policy belongs to each policy that can have written the partition.
+std::vector<const PartitionCommitPolicy*> FindMarkPolicies(const PartitionCommitPolicies& policies,
+                                                           const std::string& policy_id, const std::string& directory) {
+  if (policies.contains(policy_id)) return {policies.at(policy_id)};
+  std::vector<const PartitionCommitPolicy*> all_policies;
+  for (const auto& [id, policy] : policies) all_policies.push_back(policy);
+  std::vector<const PartitionCommitPolicy*> matching_policies = all_policies;
+  std::erase_if(matching_policies, [&](const PartitionCommitPolicy* policy) {
+    return policy->extract_partition_time && !policy->extract_partition_time(directory);
+  });
+  return matching_policies.empty() ? all_policies : matching_policies;
+}
+
+std::string ComputePolicyId(OptionReader& options, const PartitionCommitPolicy& policy) {
+  std::string text =
+      fmt::format("{}\n{}\n{}", policy.success_file_name, policy.delay_ms, !policy.extract_partition_time);
+  for (const char* key : {"sink.partition-commit.watermark-time-zone", "partition.time-extractor.timestamp-pattern",
+                          "partition.time-extractor.timestamp-formatter"}) {
+    text += '\n' + options.FindString(key).value_or("");
+  }
+  return fmt::format("{:08x}", static_cast<uint32_t>(XXH3_64bits(text.data(), text.size())));
 }
 
 }  // namespace
@@ -88,36 +117,47 @@ std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& opt
   options.GetChoice("sink.partition-commit.policy.kind", {"success-file"});
   policy.has_explicit_timing =
       options.FindString("sink.partition-commit.trigger") || options.FindString("sink.partition-commit.delay");
+  policy.id = ComputePolicyId(options, policy);
   return policy;
 }
 
-void MarkPartitionOpen(ObjectStore& store, const std::string& directory, uint64_t checkpoint_id) {
-  CreateObject(store, fmt::format("{}{}{:012}", kOpenPartitionPrefix, directory, checkpoint_id), "");
+void MarkPartitionOpen(ObjectStore& store, const PartitionCommitPolicy& policy, const std::string& directory,
+                       uint64_t checkpoint_id) {
+  CreateObject(store, fmt::format("{}{}{:012}-{}", kOpenPartitionPrefix, directory, checkpoint_id, policy.id), "");
 }
 
-std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicy& policy,
+std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicies& policies,
                                             const PublishedOutput& output) {
-  std::map<std::string, std::vector<std::string>> mark_keys;  // By directory.
+  if (policies.empty()) return {};
+  std::map<std::string, std::map<std::string, std::string>> last_mark_keys;  // By directory and policy id.
   for (const ObjectInfo& mark : store.List(std::string(kOpenPartitionPrefix), "")) {
     const std::string parent = GetKeyDirectory(mark.key);
     const std::string name = mark.key.substr(parent.size());
-    if (name == kOpenTimeName || std::stoull(name) > output.checkpoint_id) continue;
-    mark_keys[parent.substr(kOpenPartitionPrefix.size())].push_back(mark.key);
+    size_t digit_count = 0;
+    if (name == kOpenTimeName || std::stoull(name, &digit_count) > output.checkpoint_id) continue;
+    const std::string policy_id = name.substr(std::min(digit_count + 1, name.size()));
+    std::string& last_key = last_mark_keys[parent.substr(kOpenPartitionPrefix.size())][policy_id];
+    if (!last_key.empty()) store.Delete(last_key);  // One mark is enough.
+    last_key = mark.key;
   }
   std::vector<DuePartition> partitions;
-  for (auto& [directory, keys] : mark_keys) {
-    if (IsPartitionDue(store, policy, output, directory)) {
-      keys.insert(keys.begin(), GetOpenTimeKey(directory));
-      partitions.push_back({directory, std::move(keys)});
-    } else {
-      for (size_t index = 0; index + 1 < keys.size(); ++index) store.Delete(keys[index]);  // One mark is enough.
+  for (const auto& [directory, marks] : last_mark_keys) {
+    DuePartition partition{directory, {GetOpenTimeKey(directory)}};
+    bool is_due = true;
+    for (const auto& [policy_id, key] : marks) {
+      partition.mark_keys.push_back(key);
+      for (const PartitionCommitPolicy* policy : FindMarkPolicies(policies, policy_id, directory)) {
+        is_due &= IsPartitionDue(store, *policy, output, directory);
+        partition.success_file_names.insert(policy->success_file_name);
+      }
     }
+    if (is_due) partitions.push_back(std::move(partition));
   }
   return partitions;
 }
 
-void CommitPartition(ObjectStore& store, const PartitionCommitPolicy& policy, const DuePartition& partition) {
-  CreateObject(store, partition.directory + policy.success_file_name, "");
+void CommitPartition(ObjectStore& store, const DuePartition& partition) {
+  for (const std::string& name : partition.success_file_names) CreateObject(store, partition.directory + name, "");
   for (const std::string& key : partition.mark_keys) store.Delete(key);
 }
 

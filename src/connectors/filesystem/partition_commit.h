@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "connectors/sink_committer.h"
@@ -10,10 +12,13 @@
 #include "types/time_zone.h"
 
 // Success files. A publisher marks a partition as open before it writes there. The leader writes the success file of
-// an open partition once that is due, and deletes the marks. Functions that take a store block.
+// an open partition once that is due under the policy of each mark, and deletes the marks. Functions that take a store
+// block.
 namespace lockstep {
 
 struct PartitionCommitPolicy {
+  std::string id;              // A hash of the options.
+  std::string sink_directory;  // See SinkProperties::directory.
   std::string success_file_name;
   int64_t delay_ms = 0;
   TimeZone time_zone;  // Of the partitions' times.
@@ -25,17 +30,22 @@ struct PartitionCommitPolicy {
 // Returns nothing unless the table asks for success files. Throws PlanError.
 std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& options);
 
-void MarkPartitionOpen(ObjectStore& store, const std::string& directory, uint64_t checkpoint_id);
+void MarkPartitionOpen(ObjectStore& store, const PartitionCommitPolicy& policy, const std::string& directory,
+                       uint64_t checkpoint_id);
 
 struct DuePartition {
   std::string directory;
   std::vector<std::string> mark_keys;
+  std::set<std::string> success_file_names;
 };
 
-std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicy& policy,
+// Those of all tables that write a path, by id.
+using PartitionCommitPolicies = std::map<std::string, const PartitionCommitPolicy*>;
+
+std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicies& policies,
                                             const PublishedOutput& output);
 
 // The partition's rows up to the checkpoint for which it is due must be visible.
-void CommitPartition(ObjectStore& store, const PartitionCommitPolicy& policy, const DuePartition& partition);
+void CommitPartition(ObjectStore& store, const DuePartition& partition);
 
 }  // namespace lockstep

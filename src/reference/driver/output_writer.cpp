@@ -45,9 +45,12 @@ class PublishingWriter final : public OutputWriter {
     max_unit_count = std::max(max_unit_count, unit_count_);
     min_watermark = std::min(min_watermark, watermark);
     if (++finished_writer_count < sinks.size()) return;
+    PublishedOutput output{
+        .job_id = job_id_, .checkpoint_id = max_unit_count, .watermark = min_watermark, .is_last = true};
+    // The sinks outlive these calls.
+    for (const Sink* sink : sinks) output.committers.emplace_back(std::shared_ptr<void>(), &sink->GetCommitter());
     for (const Sink* sink : sinks) {
-      sink->GetCommitter().FinalizeOutput(
-          {.job_id = job_id_, .checkpoint_id = max_unit_count, .watermark = min_watermark, .is_last = true});
+      sink->GetCommitter().FinalizeOutput(output);
       sink->GetCommitter().PublishCompleteness({job_id_, max_unit_count, min_watermark});
     }
   }

@@ -185,6 +185,30 @@ def test_bigint_takes_the_number_of_a_timestamp_unless_it_is_int96(tmp_path):
     assert read_copied_rows(tmp_path) == [{"id": 1, "append_time": 1767225600123}]
 
 
+@pytest.mark.parametrize("declares_map", [True, False])
+def test_map_may_have_optional_keys(tmp_path, declares_map):
+    """PyArrow writes no such map, so a list with equal levels is relabeled in Thrift's compact protocol."""
+    entry = pyarrow.field("element", pyarrow.struct({"key": pyarrow.string(), "value": pyarrow.int32()}), False)
+    labels = pyarrow.array([[("a", 1), ("b", None)], [], None], pyarrow.list_(entry))
+    write_samples(tmp_path, {"id": range(3), "labels": labels}, store_schema=False)
+    path = tmp_path / "samples.parquet"
+    content = path.read_bytes()
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    footer = content[footer_start:-8]
+    for original, replacement in [
+        (b"\x19\x7c", b"\x19\x6c"),  # The number of schema elements.
+        (b"labels\x15\x02\x15\x06\x4c\x3c", b"labels\x15\x02\x15\x02\x4c\x2c"),  # MAP instead of LIST.
+        (b"list\x15\x02\x00\x35\x00\x18\x07element", b"list"),  # The repeated group holds the key and the value.
+    ]:
+        assert original in footer
+        footer = footer.replace(original, replacement, 1)
+    path.write_bytes(content[:footer_start] + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+    write_parquet_job(tmp_path, "id INT, labels MAP<STRING, INT>" if declares_map else "id INT")
+    run_lockstep(tmp_path, "run", "job.sql")
+    expected_labels = [{"a": 1, "b": None}, {}, None] if declares_map else [None] * 3
+    assert [row.get("labels") for row in read_copied_rows(tmp_path)] == expected_labels
+
+
 def test_only_nested_fields_match_in_another_letter_case(tmp_path):
     detail = {"pricemicros": 5, "code": 1, "CODE": 2}
     write_samples(tmp_path, {"id": [1], "label": ["a"], "detail": [detail], "visits": [[{"SEEN": 7}]]})
