@@ -17,7 +17,6 @@ import pyarrow.parquet.encryption
 import pytest
 from background_process import RunningJob
 from bounded_run import run_bounded
-from known_bugs import mark_known_bug
 from lockstep_command import (
     BINARY,
     CONNECTOR_CASES_DIRECTORY,
@@ -390,7 +389,6 @@ def test_damaged_pages_never_crash_the_reader(tmp_path, compression):
     assert statuses - {0} == {FAILED_STATUS}
 
 
-@mark_known_bug(564)
 def test_a_map_with_an_optional_key_is_read(tmp_path):
     """Athena and older Trino write such maps. PyArrow cannot, so the file is a LIST that is relabeled in its footer."""
     shutil.copy(PROJECT_ROOT / "tests/parquet/optional_map_key.parquet", tmp_path / "samples.parquet")
