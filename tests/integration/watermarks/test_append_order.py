@@ -25,7 +25,9 @@ from event_jobs import (
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import BOUNDED, create_topic, get_table_options, run_job
+from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
+from server_process import wait_until
 
 pytestmark = pytest.mark.xdist_group("append_order")
 
@@ -238,6 +240,23 @@ def test_join_does_not_change_a_query_on_a_table_that_has_an_outage(create_event
         job.wait_for_input(3 * 204)
         job.stop()
     assert read_committed_rows(backfill / "output") == read_committed_rows(live / "output")
+
+
+@mark_known_bug(629)
+def test_unreachable_table_does_not_delay_another_query(create_event_topic, tmp_path):
+    events = create_event_topic(2)
+    with KafkaCluster(tmp_path / "kafka") as other_kafka, KafkaDriver(other_kafka.get_bootstrap_servers()) as driver:
+        others = TimedTopic(other_kafka, driver, 1)
+        queries = {"results": format_count_query(), "totals": UNION_QUERY}
+        write_two_table_job(tmp_path, events.options, others.options, queries)
+        others.produce_now([0], [0])
+        events.produce_now([0, 1], range(22))
+        with ObservedJob(tmp_path) as job:
+            job.wait_for_committed_events(40)
+            other_kafka.brokers[0].stop()
+            time.sleep(3)  # The last confirmation expires.
+            events.produce_now([0, 1], range(22, 42))
+            wait_until(lambda: count_rows(tmp_path, "results") == 8, "the windows of the reachable table", 20)
 
 
 def test_unreachable_table_does_not_delay_a_query_with_its_own_read(create_event_topic, tmp_path):
