@@ -15,6 +15,7 @@
 #include "job_change/event_time_change.h"
 #include "job_change/former_versions.h"
 #include "job_change/kept_history.h"
+#include "job_change/moved_queries.h"
 #include "job_change/query_matching.h"
 #include "job_change/sink_change.h"
 #include "job_change/state_adoption.h"
@@ -70,6 +71,7 @@ class QueryChanges {
   QueryChanges(const PhysicalPlan& plan, const proto::Manifest& checkpoint, LateStarts& late_starts, bool has_failed,
                const AuditReader& read_audit, proto::JobSpec& spec, proto::Manifest& manifest)
       : plan_(plan),
+        checkpoint_(checkpoint),
         saved_progress_(checkpoint.progress()),
         late_starts_(late_starts),
         has_failed_(has_failed),
@@ -274,6 +276,8 @@ class QueryChanges {
     // Unordered positions have no watermark, so such rows may have any event time.
     if (HasEmittedAfterOrderedPositions(query)) removed.set_max_watermark(kMaxWatermark);
     if (IsFinishedVersion(manifest_, saved_index) && KeepsDestination(query)) return;
+    *removed.mutable_tables() = ListQueryPositions(checkpoint_, saved_, query);
+    removed.set_is_stateful(query.is_stateful());
     MarkSinkChanged(query.sink_index());
     const proto::QueryRecord& record = GetSavedRecord(saved_index);
     const bool keeps_next_version =
@@ -528,6 +532,42 @@ class QueryChanges {
     }
   }
 
+  // Whether this edit removes as many readers of the table from the destination of the query with `index` as it adds.
+  bool ReplacesReaders(int index, int table_index) const {
+    const int sink_index = current_.queries(index).sink_index();
+    int64_t added_count = 0;
+    for (int other = 0; other < current_.queries_size(); ++other) {
+      const Identity::Query& query = current_.queries(other);
+      added_count += saved_indexes_[other] == kNewQuery && query.sink_index() == sink_index &&
+                     std::ranges::count(query.source_indexes(), table_index) != 0;
+    }
+    const auto reads_table = [&](const proto::RemovedQuery& removed) {
+      return HasDestinationOf(sink_index, removed) &&
+             std::ranges::count(removed.tables(), table_index, &proto::TablePositions::table_index) != 0;
+    };
+    return added_count <= std::count_if(spec_.removed_queries().begin() + checkpoint_.spec().removed_queries_size(),
+                                        spec_.removed_queries().end(), reads_table);
+  }
+
+  // CheckNothingIsRepeated compares only the positions of one table.
+  void CheckMovedInputs(int index) const {
+    const Query& query = plan_.logical_plan.queries[index];
+    if (!EmitsRowsAtOnce(*query.root)) return;
+    for (const proto::TablePositions& start : ListQueryPositions(manifest_, current_, current_.queries(index))) {
+      if (ReplacesReaders(index, start.table_index())) continue;
+      for (int removed_index = 0; removed_index < spec_.removed_queries_size(); ++removed_index) {
+        const proto::RemovedQuery& removed = spec_.removed_queries(removed_index);
+        if (!HasDestinationOf(query.sink->table_index, removed)) continue;
+        // A stateful query leaves a gap, and so does the time between two edits.
+        const bool replaces = !removed.is_stateful() && removed_index >= checkpoint_.spec().removed_queries_size();
+        for (const proto::TablePositions& end : removed.tables()) {
+          if (end.table_index() == start.table_index()) continue;
+          CheckPositionsContinue(query, *plan_.logical_plan.tables[start.table_index()], start, end, replaces);
+        }
+      }
+    }
+  }
+
   // If no watermark bounds a predecessor's output, only the saved unordered positions are known to be after it.
   void CheckPredecessorsAreBounded(int index) const {
     if (std::ranges::count(ListPredecessors(index), kMaxWatermark, &proto::RemovedQuery::max_watermark) == 0) return;
@@ -662,7 +702,10 @@ class QueryChanges {
     const std::optional<int64_t> switch_time = ChooseSwitchTime(sink_index);
     int64_t min_window_start = switch_time ? *switch_time : FindMinWindowStart(index);
     const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
-    if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
+    if (!predecessors.empty()) {
+      CheckNothingIsRepeated(index, min_window_start);
+      CheckMovedInputs(index);
+    }
     if (!switch_time)
       min_window_start = std::max(min_window_start, FindStartAfterOmittedRows(index, /*is_switch=*/false));
     min_window_start = std::max(min_window_start, FindStartAfterMarker(index));
@@ -753,6 +796,7 @@ class QueryChanges {
   }
 
   const PhysicalPlan& plan_;
+  const proto::Manifest& checkpoint_;
   const ProgressList& saved_progress_;
   LateStarts& late_starts_;
   const bool has_failed_;

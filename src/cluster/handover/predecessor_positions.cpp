@@ -78,6 +78,7 @@ std::vector<PartitionInfo> ListRemainingPartitions(const proto::Manifest& predec
     if (entry == nullptr || progress.position() < entry->position()) entry = &progress;
   }
   std::vector<PartitionInfo> remaining;
+  remaining.reserve(partitions.size());
   for (size_t index = 0; index < partitions.size(); ++index) {
     remaining.push_back(ContinueLogPartition(
         partitions[index], {slowest[index] != nullptr ? slowest[index]->resume_token() : "", next_offsets[index]}));

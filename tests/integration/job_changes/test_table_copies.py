@@ -1,8 +1,11 @@
 """A query that moves to another table of its topic, or is added over one, counts each record once or leaves a gap."""
 
+import json
+
 import pytest
 from background_process import RunningJob
-from lockstep_command import REFUSED_STATUS, run_lockstep
+from kafka_jobs import BOUNDED
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("table_copies")
@@ -21,10 +24,63 @@ def topic(kafka, driver):
     return topic
 
 
+def format_copy(sink, table):
+    return f"INSERT INTO {sink} SELECT CAST(ts AS TIMESTAMP(3)), ms FROM {table};\n"
+
+
+def run_until_row_counts(directory, sql, row_counts, *arguments):
+    def has_rows():
+        rows = read_committed_rows(directory / "output")
+        return all(len(rows.get(name, [])) >= count for name, count in row_counts.items())
+
+    (directory / "job.sql").write_text(sql)
+    with RunningJob(directory, *arguments) as job:
+        job.wait_until(has_rows, f"the row counts {row_counts}")
+        job.wait_for_checkpoints(2)
+        return job.stop()
+
+
 def preview_edit(directory, sql, *arguments, expected_status=0):
     (directory / "job.sql").write_text(sql)
     result = run_lockstep(directory, "run", "job.sql", "--dry-run", *arguments, expected_status=expected_status)
     return result.stdout + result.stderr
+
+
+def format_copying_job(topic, moved_table, copy_options):
+    sql = topic.declare_table() + topic.declare_table("events_copy", copy_options)
+    sql += "".join(map(declare_sink, ("first_rows", "second_rows", "moved")))
+    sql += format_copy("first_rows", "events") + format_copy("second_rows", "events_copy")
+    return sql + (format_copy("moved", moved_table) if moved_table else "")
+
+
+@pytest.mark.parametrize(
+    ("tables", "effect"), [(("events", "events_copy"), "repeat"), (("events_copy", "events"), "omit")]
+)
+def test_a_stateless_query_cannot_move_to_other_positions(tables, effect, topic, tmp_path):
+    """The copy lags because it has ended."""
+    run_until_row_counts(tmp_path, format_copying_job(topic, tables[0], BOUNDED), {"second_rows": 27})
+    topic.produce_seconds(range(27, 30))
+    run_until_row_counts(tmp_path, format_copying_job(topic, tables[0], BOUNDED), {"first_rows": 30})
+    error = preview_edit(tmp_path, format_copying_job(topic, tables[1], BOUNDED), expected_status=REFUSED_STATUS)
+    assert f"would {effect} records in 'moved'" in error
+
+
+def test_a_query_that_is_added_later_cannot_repeat_a_removed_one(topic, tmp_path):
+    options = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:20"}
+    other_query = topic.declare_table("other_events", {"scan.startup.mode": "earliest-offset"})
+    other_query += format_copy("moved", "other_events WHERE price < 0")
+    run_until_row_counts(tmp_path, format_copying_job(topic, "events", options) + other_query, {"moved": 27})
+    run_until_row_counts(tmp_path, format_copying_job(topic, None, options) + other_query, {}, "--allow-changes")
+    sql = format_copying_job(topic, "events_copy", options) + other_query
+    assert "would repeat records in 'moved'" in preview_edit(tmp_path, sql, expected_status=REFUSED_STATUS)
+
+
+def test_a_stateless_query_moves_between_equal_positions(topic, tmp_path):
+    run_until_row_counts(tmp_path, format_copying_job(topic, "events", {}), {"moved": 27, "second_rows": 27})
+    topic.produce_seconds(range(27, 30))
+    run_until_row_counts(tmp_path, format_copying_job(topic, "events_copy", {}), {"moved": 30}, "--allow-changes")
+    times = [json.loads(row)["total"] for row in read_committed_rows(tmp_path / "output")["moved"]]
+    assert len(times) == len(set(times)) == 30
 
 
 def start_window_job(topic, directory):
