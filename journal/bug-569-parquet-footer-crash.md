@@ -16,4 +16,5 @@ from a flat column's value count is an error too, where it lost rows. That the j
 
 **Test.** `tests/parquet/damaged_file_test.cpp` reads 4,000 seeded mutations of files with all types, several encodings and codecs, and an encrypted column. It
 compiles the plugin's sources in, so it also runs under the sanitizers, which refuse `RTLD_DEEPBIND`. Arrow's own libraries are not instrumented.
-`LOCKSTEP_FUZZ_SEED_COUNT` extends it. Also `test_encrypted_column_fails_the_job_unless_it_is_unused` in `tests/integration/formats/test_parquet_source.py`.
+`LOCKSTEP_FUZZ_SEED_COUNT` extends it: 300,000 mutations gave no crash, and a longer run under the sanitizers found one signed overflow, for a timestamp near the
+least 64-bit value. Also `test_encrypted_column_fails_the_job_unless_it_is_unused` in `tests/integration/formats/test_parquet_source.py`.

@@ -121,7 +121,7 @@ class ScalarImporter {
     VisitTimeUnit(static_cast<const arrow::TimestampType&>(*array_.type()).unit(), [&](auto units_per_milli) {
       ConvertValues<int64_t, Timestamp>([=](int64_t value) {
         return Timestamp{FloorDivide(value, units_per_milli),
-                         FloorModulo(value, units_per_milli) * (kNanosPerMilli / units_per_milli)};
+                         GetMilliFraction(value, units_per_milli) * (kNanosPerMilli / units_per_milli)};
       });
     });
   }

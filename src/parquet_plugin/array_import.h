@@ -6,6 +6,12 @@
 
 namespace lockstep {
 
+// As FloorModulo, whose product overflows for the least values that a file can hold.
+constexpr int64_t GetMilliFraction(int64_t value, int64_t units_per_milli) {
+  const int64_t remainder = value % units_per_milli;
+  return remainder < 0 ? remainder + units_per_milli : remainder;
+}
+
 // Throws JobError, with the column's `name`, for an invalid string.
 void CheckUtf8(std::span<const StringRef> values, const std::string& name);
 

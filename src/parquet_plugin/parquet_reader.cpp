@@ -374,7 +374,7 @@ class ParquetReader final : public BulkReader {
       const auto nanos_of_day = LoadUnaligned<int64_t>(&value);
       const int64_t epoch_days = static_cast<int32_t>(value.value[2]) - parquet::kJulianToUnixEpochDays;
       column.mutable_data<Timestamp>()[row] = {epoch_days * kMillisPerDay + FloorDivide(nanos_of_day, kNanosPerMilli),
-                                               FloorModulo(nanos_of_day, kNanosPerMilli)};
+                                               GetMilliFraction(nanos_of_day, kNanosPerMilli)};
     }
   }
 
