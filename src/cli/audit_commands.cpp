@@ -51,8 +51,9 @@ void PrintGaps(const SinkVerification& sink) {
 void PrintDifferingRows(const SinkVerification& sink) {
   fmt::print("{}: {} of {} due rows are missing, and {} of {} committed rows are unexpected\n", sink.sink_name,
              sink.missing_row_count, sink.required_row_count, sink.unexpected_row_count, sink.committed_row_count);
-  for (const DifferingRow& example : sink.missing_examples) fmt::print("  missing    {}\n", example.row);
-  for (const DifferingRow& example : sink.unexpected_examples) fmt::print("  unexpected {}\n", example.row);
+  for (const DifferingRow& example : sink.missing_examples) fmt::print("  missing    {}\n", MakePrintable(example.row));
+  for (const DifferingRow& example : sink.unexpected_examples)
+    fmt::print("  unexpected {}\n", MakePrintable(example.row));
 }
 
 const char* DescribeResult(const SinkVerification& sink) {
@@ -119,7 +120,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
                     std::to_string(sink.required_row_count), FormatWatermark(sink.complete_watermark)});
     row_count += sink.committed_row_count;
     if (sink.HasDifferingRows()) PrintDifferingRows(sink);
-    if (sink.IsUndecided()) fmt::print("{}: cannot decide: {}\n", sink.sink_name, sink.undecided_reason);
+    if (sink.IsUndecided()) fmt::print("{}: cannot decide: {}\n", sink.sink_name, MakePrintable(sink.undecided_reason));
     if (sink.IsCompared() && sink.CountOverrideDependentRows() != 0) {
       fmt::print("{}: {} late records depend on overrides, whose timing cannot be recomputed\n", sink.sink_name,
                  sink.CountOverrideDependentRows());

@@ -7,6 +7,7 @@
 #include "cli/committed_files.h"
 #include "cli/exit_status.h"
 #include "cli/shadow_diff.h"
+#include "cli/text_table.h"
 #include "common/error.h"
 #include "reference/driver/row_comparison.h"
 
@@ -34,7 +35,7 @@ void PrintDifference(const std::string& sink_name, const RowComparison& comparis
              comparison.right_row_count);
   for (const auto& [row, excess_count] : comparison.examples) {
     const std::string repetition = std::abs(excess_count) > 1 ? fmt::format(" ({} times)", std::abs(excess_count)) : "";
-    fmt::print("  {} {}{}\n", excess_count > 0 ? '<' : '>', row, repetition);
+    fmt::print("  {} {}{}\n", excess_count > 0 ? '<' : '>', MakePrintable(row), repetition);
   }
 }
 

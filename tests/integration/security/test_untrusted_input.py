@@ -11,7 +11,7 @@ import threading
 import pytest
 from cluster_client import start_cluster, wait_for_nodes
 from kafka_cluster import create_certificate
-from kafka_jobs import create_topic, get_table_options, write_job
+from kafka_jobs import FILE_SINK, create_topic, get_table_options, write_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from server_process import wait_until
 
@@ -105,3 +105,15 @@ def test_a_record_neither_controls_the_terminal_nor_forges_a_log_line(tmp_path):
     for output in outputs:
         assert "'?[2K?2K?\n" in output and forged_line in output
         assert forged_line not in output.splitlines()
+
+
+def test_a_differing_row_is_printable(tmp_path):
+    (tmp_path / "events.json").write_text(json.dumps({"s": "x\x1b[2J\x9b2J\nverified: 1 row\n"}) + "\n")
+    write_job(tmp_path, FILE_SOURCE, FILE_SINK | {"format": "csv"}, "s STRING", "s STRING")
+    run_lockstep(tmp_path, "run", "job.sql")
+    shutil.copytree(tmp_path / "output", tmp_path / "expected")
+    for path in tmp_path.glob("output/results/part-*"):
+        path.write_text("")
+    for arguments in (["verify", "job.sql"], ["diff", "expected", "output"]):
+        output = run_lockstep(tmp_path, *arguments, expected_status=1).stdout
+        assert "x?[2J?2J" in output and "\nverified" not in output

@@ -80,7 +80,8 @@ def test_no_replay_accepts_a_topic_that_was_compacted_after_the_job_read_it(kafk
 def test_gaps_that_the_job_saw_too_are_no_loss(cause, kafka, driver, tmp_path):
     topic = KeyedTopic(kafka, driver)
     if cause == "compaction":
-        topic.produce_seconds(range(5), key="repeated")
+        # Compaction would remove an earlier batch whole, and so leave a gap that this topic's policy does not allow.
+        topic.produce_seconds(range(5), key="repeated", settings={"linger.ms": 60_000})
         topic.remove_record(29)
         driver.change_topic_settings(topic.name, {"cleanup.policy": "delete"})
     elif cause == "inner_compaction":
