@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
+#include "connectors/log_partition.h"
 #include "job_change/source_starts.h"
 #include "plan/lookback.h"
 #include "plan/result_bounds.h"
@@ -67,7 +69,7 @@ const std::optional<OmittedRows>& LateStarts::FindOmittedRows(const TableDefinit
   if (!is_new || !ChecksStartOffsets(table, source)) return entry->second;
   if (IsUnread(checkpoint_, table_index)) {
     new_listings_[table_index] = ListSourceStart(plan_, checkpoint_, table_index);
-    return entry->second = FindLatestOmittedRows(table, source, new_listings_[table_index]);
+    return entry->second = SearchPartitions(table, new_listings_[table_index]);
   }
   std::vector<PartitionInfo> partitions = GetPartitions(checkpoint_, table_index);
   for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
@@ -75,7 +77,50 @@ const std::optional<OmittedRows>& LateStarts::FindOmittedRows(const TableDefinit
       partitions.at(progress.partition_index()) = {};
   }
   std::erase_if(partitions, [](const PartitionInfo& partition) { return partition.descriptor.empty(); });
-  return entry->second = FindLatestOmittedRows(table, source, partitions);
+  entry->second = SearchPartitions(table, partitions);
+  // If those records give no bound, the rows that the job has read from this table do, as for its other queries.
+  if (entry->second && IsFarFuture(entry->second->max_event_time) &&
+      FindMaxEventTime(checkpoint_, checkpoint_.spec(), table_index)) {
+    entry->second.reset();
+  }
+  return entry->second;
+}
+
+std::optional<OmittedRows> LateStarts::SearchPartitions(const TableDefinition& table,
+                                                        const std::vector<PartitionInfo>& partitions) const {
+  std::optional<OmittedRows> rows =
+      FindLatestOmittedRows(table, *plan_.connectors.sources.at(table.table_index), partitions);
+  if (!rows) return rows;
+  for (const int index : rows->empty_partition_indexes) {
+    const int64_t bound = BoundByOtherTables(table, partitions[index]);
+    rows->max_event_time = std::max(rows->max_event_time, bound);
+    if (bound == kMaxWatermark)
+      rows->description = fmt::format("the broker has deleted all those of partition {}", partitions[index].name);
+  }
+  return rows;
+}
+
+// Returns kMaxWatermark unless a table with the same event time has read the log up to the start of `partition`.
+int64_t LateStarts::BoundByOtherTables(const TableDefinition& table, const PartitionInfo& partition) const {
+  const std::string fingerprint =
+      GetTable(ComputePlanIdentity(plan_), table.table_index).source_layout().event_time_fingerprint();
+  int64_t bound = kMaxWatermark;
+  for (const proto::PlanIdentity::Table& other : checkpoint_.identity().tables()) {
+    if (other.source_layout().event_time_fingerprint() != fingerprint || !other.has_max_watermark_delay_ms()) continue;
+    const std::vector<PartitionInfo> others = GetPartitions(checkpoint_, other.table_index());
+    for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
+      if (progress.table_index() != other.table_index() || !progress.is_ordered() || progress.row_count() == 0)
+        continue;
+      const PartitionInfo& log = others.at(progress.partition_index());
+      const int64_t watermark = GetMaxWatermark(progress);
+      if (IsLogPartition(log) && GetLogKey(log) == GetLogKey(partition) &&
+          GetOffset(progress.position()) >= GetLogRange(partition).start_offset && watermark != kMinWatermark &&
+          watermark != kMaxWatermark) {
+        bound = std::min(bound, watermark + other.max_watermark_delay_ms());
+      }
+    }
+  }
+  return bound;
 }
 
 }  // namespace lockstep

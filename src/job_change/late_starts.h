@@ -29,6 +29,10 @@ class LateStarts {
  private:
   const std::optional<OmittedRows>& FindOmittedRows(const TableDefinition& table);
 
+  std::optional<OmittedRows> SearchPartitions(const TableDefinition& table,
+                                              const std::vector<PartitionInfo>& partitions) const;
+  int64_t BoundByOtherTables(const TableDefinition& table, const PartitionInfo& partition) const;
+
   const PhysicalPlan& plan_;
   const proto::Manifest& checkpoint_;
   // By table index.

@@ -53,13 +53,17 @@ class OmittedInputSearch {
       min_event_time_ = row.event_time + 1;
       return true;
     });
-    for (const auto& [index, rows] : ReadLeadingRows(exhausted_logs)) {
-      if (rows.empty()) continue;
+    std::map<int, std::vector<TimedRow>> leading_rows = ReadLeadingRows(exhausted_logs);
+    for (const auto& [index, log] : exhausted_logs) {
       if (!omitted) {
         omitted = {.description = fmt::format("the broker has deleted those of partition {} before offset {}",
-                                              partitions_[index].name, exhausted_logs.at(index).begin)};
+                                              partitions_[index].name, log.begin)};
       }
-      omitted->max_event_time = std::max(omitted->max_event_time, BoundDeletedRows(rows));
+      if (leading_rows[index].empty()) {
+        omitted->empty_partition_indexes.push_back(index);
+      } else {
+        omitted->max_event_time = std::max(omitted->max_event_time, BoundDeletedRows(leading_rows[index]));
+      }
     }
     return omitted;
   }
@@ -69,14 +73,10 @@ class OmittedInputSearch {
   int64_t GetMinWatermark() const { return min_event_time_ - watermark_delay_ms_; }
 
   // A deleted record that is later than a punctual row by more than the delay would have made that row late. Some of
-  // the leading `rows` of a log are punctual, and so is a row at the time at which the first was appended.
+  // the leading `rows` of a log are punctual. A Kafka timestamp cannot show that, since a producer may set it.
   int64_t BoundDeletedRows(const std::vector<TimedRow>& rows) const {
     const auto end = rows.begin() + std::min<ptrdiff_t>(std::ssize(rows), kLeadingRowCount);
-    int64_t time = std::ranges::max_element(rows.begin(), end, {}, &TimedRow::event_time)->event_time;
-    const TimedRow& first = rows.front();
-    if (first.append_timestamp != kNoAppendTimestamp)
-      time = std::min(time, std::max(first.event_time, first.append_timestamp));
-    return time + watermark_delay_ms_;
+    return std::ranges::max_element(rows.begin(), end, {}, &TimedRow::event_time)->event_time + watermark_delay_ms_;
   }
 
   // Goes back from `end_offsets` in blocks of doubling size, and passes the latest row of a block to `accept_row` if it

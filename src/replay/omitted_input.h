@@ -19,9 +19,10 @@ struct OmittedInput {
 };
 
 struct OmittedRows {
-  int64_t max_event_time = kMinWatermark;  // kMaxWatermark if the records cannot be read.
-  bool is_retained = false;                // Otherwise the broker has deleted all of them.
-  std::string description;                 // Of the latest one.
+  int64_t max_event_time = kMinWatermark;    // kMaxWatermark if the records cannot be read.
+  bool is_retained = false;                  // Otherwise the broker has deleted all of them.
+  std::string description;                   // Of the latest one.
+  std::vector<int> empty_partition_indexes;  // Their logs have no row by which to bound the deleted ones.
 };
 
 // False for another connector, and for a table without an event time or with kTrustStartKey.

@@ -83,11 +83,8 @@ class BoundaryHandover {
   void CheckUnreadInput() const {
     std::vector<UnreadTable> tables;
     for (const int earlier_index : ListTablesWithoutWatermark()) {
-      for (const auto& [table_index, source] : plan_.connectors.sources) {
-        if (source->GetOffsets() == nullptr || !plan_.logical_plan.tables[table_index]->event_time) continue;
-        std::vector<PartitionInfo> partitions = ListUnreadPartitions(earlier_index, table_index);
-        if (partitions.empty()) continue;
-        CheckLogsAreIntact(*source, partitions);
+      for (auto& [table_index, partitions] : ListUnreadPartitionsByTable(earlier_index)) {
+        CheckLogsAreIntact(*plan_.connectors.sources.at(table_index), partitions);
         tables.push_back({table_index, std::move(partitions),
                           earlier_plan_ ? FindMaxLookahead(*earlier_plan_, earlier_index)
                                         : FindMaxLookahead(plan_.logical_plan, table_index)});
@@ -151,6 +148,31 @@ class BoundaryHandover {
         ListRemainingInput(*plan_.logical_plan.tables[table_index], source, {remaining, is_continued});
     if (!is_continued) std::erase_if(partitions, std::not_fn(std::bind_front(has_topic_of, std::cref(remaining))));
     return partitions;
+  }
+
+  // Likewise by index of each table that reads those topics, and has the predecessor's event time. If none has it, the
+  // table of the same name decides, or else all do.
+  std::map<int, std::vector<PartitionInfo>> ListUnreadPartitionsByTable(int earlier_index) const {
+    std::map<int, std::vector<PartitionInfo>> tables;
+    for (const auto& [table_index, source] : plan_.connectors.sources) {
+      if (source->GetOffsets() == nullptr || !plan_.logical_plan.tables[table_index]->event_time) continue;
+      std::vector<PartitionInfo> partitions = ListUnreadPartitions(earlier_index, table_index);
+      if (!partitions.empty()) tables[table_index] = std::move(partitions);
+    }
+    const Identity::Table& earlier = GetTable(predecessor_.identity(), earlier_index);
+    const auto has_same_event_time = [&](const auto& entry) {
+      return GetTable(identity_, entry.first).source_layout().event_time_fingerprint() ==
+             earlier.source_layout().event_time_fingerprint();
+    };
+    const auto has_same_name = [&](const auto& entry) {
+      return GetTable(identity_, entry.first).name() == earlier.name();
+    };
+    if (std::ranges::any_of(tables, has_same_event_time)) {
+      std::erase_if(tables, std::not_fn(has_same_event_time));
+    } else if (std::ranges::any_of(tables, has_same_name)) {
+      std::erase_if(tables, std::not_fn(has_same_name));
+    }
+    return tables;
   }
 
   // After a truncation, the offsets before the predecessor's position have records that it has not read.

@@ -21,6 +21,8 @@ struct Candidate {
   std::map<std::string, std::vector<PartitionInfo>> partitions_by_topic;
 };
 using Candidates = std::vector<const Candidate*>;
+// By sink of the successor's table: the other tables that the queries of that sink read.
+using SiblingNames = std::map<std::string, std::set<std::string>>;
 
 std::vector<Candidate> ListCandidates(const proto::Manifest& predecessor, const SourceOffsets& offsets) {
   const LogicalPlan stored_plan =
@@ -46,9 +48,9 @@ void PreferCandidates(Candidates& candidates, const auto& condition) {
   if (std::ranges::any_of(candidates, condition)) std::erase_if(candidates, std::not_fn(condition));
 }
 
-// Returns the best matches of `table` among `candidates`. Its queries write `sink_names`.
+// Returns the best matches of `table` among `candidates`.
 Candidates SelectCandidates(const Candidates& candidates, const Identity::Table& table,
-                            const std::set<std::string>& sink_names) {
+                            const SiblingNames& sibling_names) {
   const auto select_by_table = [&](Candidates selected) {
     PreferCandidates(selected, [&](const Candidate* other) { return other->table->name() == table.name(); });
     PreferCandidates(selected,
@@ -56,9 +58,12 @@ Candidates SelectCandidates(const Candidates& candidates, const Identity::Table&
     return selected;
   };
   Candidates matches;
-  for (const std::string& sink_name : sink_names) {
+  for (const auto& [sink_name, table_names] : sibling_names) {
     Candidates sources = candidates;
-    std::erase_if(sources, [&](const Candidate* other) { return !other->sink_names.contains(sink_name); });
+    std::erase_if(sources, [&](const Candidate* other) {
+      // The sink has not moved to this table if it still reads its earlier one.
+      return !other->sink_names.contains(sink_name) || table_names.contains(other->table->name());
+    });
     std::ranges::copy(select_by_table(std::move(sources)), std::back_inserter(matches));
   }
   return matches.empty() ? select_by_table(candidates) : matches;
@@ -90,9 +95,15 @@ RemainingInput MatchRemainingInput(const proto::Manifest& predecessor, const Phy
   const SourceOffsets& offsets = *plan.connectors.sources.at(table_index)->GetOffsets();
   const Identity identity = ComputePlanIdentity(plan);
   const Identity::Table& table = GetTable(identity, table_index);
-  std::set<std::string> sink_names;
+  SiblingNames sibling_names;
   for (const Query& query : plan.logical_plan.queries) {
-    if (ListScannedTables(*query.root).contains(table_index)) sink_names.insert(query.sink->declared_name);
+    if (ListScannedTables(*query.root).contains(table_index)) sibling_names.try_emplace(query.sink->declared_name);
+  }
+  for (const Query& query : plan.logical_plan.queries) {
+    const auto siblings = sibling_names.find(query.sink->declared_name);
+    for (const auto& [other_index, other] : ListScannedTables(*query.root)) {
+      if (siblings != sibling_names.end() && other_index != table_index) siblings->second.insert(other->name);
+    }
   }
   const std::vector<Candidate> candidates = ListCandidates(predecessor, offsets);
   Candidates same_option_candidates;
@@ -103,11 +114,11 @@ RemainingInput MatchRemainingInput(const proto::Manifest& predecessor, const Phy
       candidates_by_topic[topic].push_back(&candidate);
   }
   RemainingInput input{.has_same_topic_options = !same_option_candidates.empty()};
-  same_option_candidates = SelectCandidates(same_option_candidates, table, sink_names);
+  same_option_candidates = SelectCandidates(same_option_candidates, table, sibling_names);
   for (const auto& [topic, topic_candidates] : candidates_by_topic) {
     const auto has_topic = [&](const Candidate* other) { return other->partitions_by_topic.contains(topic); };
     if (input.has_same_topic_options && std::ranges::none_of(same_option_candidates, has_topic)) continue;
-    const Candidates matches = SelectCandidates(topic_candidates, table, sink_names);
+    const Candidates matches = SelectCandidates(topic_candidates, table, sibling_names);
     const std::vector<PartitionInfo>& partitions = matches.front()->partitions_by_topic.at(topic);
     std::ranges::copy(partitions, std::back_inserter(input.partitions));
     for (const Candidate* other : matches) {

@@ -75,13 +75,23 @@ def test_a_new_table_of_the_job_s_group_starts_where_the_job_did(variant, commit
     assert read_totals(tmp_path, "others") == {10: 10, 20: 10, 30: 10}
 
 
-def test_a_new_table_of_the_job_s_group_is_refused_once_that_start_has_expired(committed_topic, driver, tmp_path):
+@pytest.mark.parametrize("trusts_start", [False, True])
+def test_a_new_table_of_the_job_s_group_is_refused_once_that_start_has_expired(
+    trusts_start, committed_topic, driver, tmp_path
+):
     driver.delete_records(committed_topic.name, 0, 20)
     sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE copied {} LIKE events;" + format_insert("others", "copied")
     (tmp_path / "job.sql").write_text(sql.format(""))
     result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS, timeout=30)
     assert "another 'scan.startup.mode'" in result.stderr
-    # Only the operator knows that no deleted record belongs to the window of second 20.
-    sql = sql.format("WITH ('scan.startup.mode' = 'earliest-offset', 'scan.history.trust-start' = 'true')")
-    run_until_window(tmp_path, sql, "others", 30, "--allow-changes")
-    assert read_totals(tmp_path, "others") == {20: 10, 30: 10}
+    if trusts_start:
+        sql = sql.format("WITH ('scan.startup.mode' = 'earliest-offset', 'scan.history.trust-start' = 'true')")
+        run_until_window(tmp_path, sql, "others", 30, "--allow-changes")
+        assert read_totals(tmp_path, "others") == {20: 10, 30: 10}
+    else:
+        # The first 16 retained records and the watermark delay bound the deleted ones.
+        committed_topic.produce_seconds(range(45, 65))
+        sql = sql.format("WITH ('scan.startup.mode' = 'earliest-offset')")
+        log = run_until_window(tmp_path, sql, "others", 50, "--allow-changes")
+        assert read_totals(tmp_path, "others") == {40: 10, 50: 10}
+        assert "'sink.gaps.acknowledged-until' = '2024-01-01 00:00:36.001'" in log

@@ -1,0 +1,37 @@
+"""A successor that unites the queries of two tables of one topic continues each table at its own end."""
+
+import json
+
+import pytest
+from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, make_messages
+from lockstep_command import read_committed_rows, run_lockstep
+
+EVEN_IDS = "SELECT id FROM recent WHERE MOD(id, 2) = 0"
+ODD_IDS = "SELECT id FROM settled WHERE MOD(id, 2) = 1"
+
+
+def declare_table(name, options):
+    return f"CREATE TABLE {name} (id INT) WITH ({format_options(options)});\n"
+
+
+@pytest.mark.parametrize("united_sink", ["even_ids", "odd_ids", "all_ids"], ids=["lost", "repeated", "control"])
+def test_each_table_of_a_union_continues_at_its_own_end(united_sink, kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    for run_number, queries in enumerate(
+        [{"even_ids": EVEN_IDS, "odd_ids": ODD_IDS}, {united_sink: f"{EVEN_IDS} UNION ALL {ODD_IDS}"}]
+    ):
+        driver.produce(topic, make_messages(range(10 * run_number, 10 * run_number + 10)))
+        end = {
+            "scan.bounded.mode": "specific-offsets",
+            "scan.bounded.specific-offsets": f"partition:0,offset:{10 * run_number + 6}",
+        }
+        sql = declare_table("recent", source | BOUNDED) + declare_table("settled", source | end)
+        for sink, query in queries.items():
+            sql += declare_table(sink, FILE_SINK | {"path": f"output/{sink}-{run_number}"})
+            sql += f"INSERT INTO {sink} {query};\n"
+        (tmp_path / "job.sql").write_text(sql)
+        predecessor = ["--predecessor", "store-0"] if run_number else []
+        run_lockstep(tmp_path, "run", "job.sql", "--store", f"store-{run_number}", *predecessor, timeout=60)
+    ids = [json.loads(row)["id"] for rows in read_committed_rows(tmp_path / "output").values() for row in rows]
+    assert sorted(ids) == sorted([*range(0, 20, 2), *range(1, 16, 2)])
