@@ -4,7 +4,9 @@ import json
 
 import pytest
 from background_process import RunningJob
+from kafka_driver import Message
 from kafka_jobs import BOUNDED
+from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -135,17 +137,33 @@ def test_a_deduplication_over_a_late_table_needs_a_horizon(topic, tmp_path):
     assert read_totals(tmp_path, "added") == {40: 10}
 
 
-@pytest.mark.parametrize("old_seconds", [[], [5]], ids=["no_row", "straggler"])
-def test_a_switch_to_a_late_table_with_positions_keeps_each_window_whole(old_seconds, topic, tmp_path):
+@pytest.mark.parametrize(
+    ("old_seconds", "has_malformed_record"),
+    [([], False), ([5], False), pytest.param([5], True, marks=mark_known_bug(538))],
+    ids=["no_row", "straggler", "straggler_after_malformed_record"],
+)
+def test_a_switch_to_a_late_table_with_positions_keeps_each_window_whole(
+    old_seconds, has_malformed_record, topic, driver, tmp_path
+):
+    options = {}
+    if has_malformed_record:
+        driver.produce(topic.name, [Message("hello", 0)])
+        options = {"scan.skip.records": f"{topic.name}-0:27"}
+
     def format_job(table):
-        sql = topic.declare_table() + topic.declare_table("events_copy", LATEST) + declare_sink("totals")
+        sql = topic.declare_table(options=options) + topic.declare_table("events_copy", LATEST) + declare_sink("totals")
         sql += format_insert("totals", table) + declare_sink("sums") + format_insert("sums", total="SUM(price)")
         sql += declare_sink("maxima") + format_insert("maxima", "events_copy", "MAX(price)")
         return sql.replace("INTERVAL '1' SECOND", "INTERVAL '15' SECOND")
 
-    first_sql = topic.declare_table().replace("'1' SECOND", "'15' SECOND") + declare_sink("totals")
+    first_sql = topic.declare_table(options=options).replace("'1' SECOND", "'15' SECOND") + declare_sink("totals")
     run_until_window(tmp_path, first_sql + format_insert("totals"), "totals", 0)
-    run_until_window(tmp_path, format_job("events"), "totals", 0, "--allow-changes")
+    trusted_sql = format_job("events").replace(
+        "'latest-offset'", "'latest-offset', 'scan.history.trust-start' = 'true'"
+    )
+    run_until_window(
+        tmp_path, trusted_sql if has_malformed_record else format_job("events"), "totals", 0, "--allow-changes"
+    )
     topic.produce_seconds(old_seconds)
     run_until_window(tmp_path, format_job("events"), "totals", 0)
     run_until_window(tmp_path, format_job("events_copy"), "totals", 0, "--allow-changes", "--open-windows", "finish")
