@@ -9,6 +9,6 @@ Found by the tester of other projects' public bug reports.
 **Fix.** A field of a ROW without an exact match takes the first stored field whose name differs only in the case of ASCII letters. Two declared fields
 that would read one stored field fail the job, since they would share a reader.
 
-**Cost.** None.
+**Cost.** It caused [bug 648](bug-648-nested-parquet-case-failures.md).
 
 **Test.** `test_only_nested_fields_match_in_another_letter_case` in `tests/integration/formats/test_parquet_source.py`.

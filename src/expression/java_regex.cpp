@@ -59,6 +59,12 @@ bool JavaRegex::MatchesWhole(std::string_view text) const {
   return matcher.Find();
 }
 
+bool JavaRegex::MayMatchWithPrefix(std::string_view prefix) const {
+  const SearchState state;
+  return pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(prefix.data()), prefix.size(), 0,
+                     PCRE2_ANCHORED | PCRE2_PARTIAL_HARD, state.data.get(), state.context.get()) != PCRE2_ERROR_NOMATCH;
+}
+
 bool JavaRegex::Matcher::Find() {
   thread_local const SearchState state;
   if (next_offset_ > text_.size()) return false;

@@ -24,6 +24,9 @@ class JavaRegex {
   // Whether all of `text` matches, like Matcher.matches. Throws as Matcher::Find does.
   bool MatchesWhole(std::string_view text) const;
 
+  // Returns false only if MatchesWhole is false for every text that starts with `prefix`, which is valid UTF-8.
+  bool MayMatchWithPrefix(std::string_view prefix) const;
+
   // Iterates over the matches in one text, like java.util.regex.Matcher. A thread may use one at a time.
   class Matcher {
    public:

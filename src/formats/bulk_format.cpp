@@ -115,7 +115,8 @@ void BulkFormat::ReadFileRows(std::string_view file_name, std::string_view conte
   const auto read_bytes = [&](uint64_t position, std::span<char> output) {
     content.copy(output.data(), output.size(), position);
   };
-  const std::unique_ptr<BulkReader> reader = OpenReader({content.size(), read_bytes}, schema_);
+  const std::unique_ptr<BulkReader> reader =
+      OpenReader({content.size(), read_bytes}, schema_, NestedNameMatch::kAnyCase);
   const std::unique_ptr<Encoder> encoder = CreateTextFormat()->CreateEncoder();
   for (Batch rows = reader->ReadRows(kReadSize); rows.row_count != 0; rows = reader->ReadRows(kReadSize))
     EncodeAsText(*encoder, rows, consume);

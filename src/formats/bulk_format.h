@@ -14,6 +14,12 @@ struct RandomAccessInput {
   std::function<void(uint64_t position, std::span<char> output)> read_bytes;  // Fills `output`, or throws.
 };
 
+// How a field of a ROW finds its column in a file.
+enum class NestedNameMatch {
+  kExact,    // Up to release 0.4.0, whose resume tokens have hashes of those values.
+  kAnyCase,  // As in Flink.
+};
+
 // Reads one file. Its methods block, and throw JobError for a damaged file or a value outside its type. Not
 // thread-safe.
 class BulkReader {
@@ -59,7 +65,8 @@ class BulkFormat : public Format {
   const Schema& schema() const { return schema_; }
 
   // The reader returns one column for each of `columns`, which it finds by name.
-  virtual std::unique_ptr<BulkReader> OpenReader(RandomAccessInput input, const Schema& columns) const = 0;
+  virtual std::unique_ptr<BulkReader> OpenReader(RandomAccessInput input, const Schema& columns,
+                                                 NestedNameMatch name_match) const = 0;
 
   // Returns the format in which commands compare and print the rows of a sink.
   std::shared_ptr<const Format> CreateTextFormat() const;

@@ -71,11 +71,14 @@ const SchemaField* FindStoredField(const std::vector<SchemaField>& fields, const
   return entry != fields.end() ? &*entry : nullptr;
 }
 
-// As in Flink, a field of a ROW without an exact match has any letter case.
-const SchemaField* FindNestedField(const std::vector<SchemaField>& fields, const std::string& name) {
+// As in Flink, a field of a ROW without an exact match has any letter case. It leaves a stored field to that one of
+// `declared_fields` which has its exact name.
+const SchemaField* FindNestedField(const std::vector<SchemaField>& fields, const std::string& name,
+                                   const Schema& declared_fields) {
   if (const SchemaField* field = FindStoredField(fields, name)) return field;
   const auto entry = std::ranges::find_if(fields, [&](const SchemaField& stored) {
-    return arrow::internal::AsciiEqualsCaseInsensitive(stored.field->name(), name);
+    return arrow::internal::AsciiEqualsCaseInsensitive(stored.field->name(), name) &&
+           std::ranges::count(declared_fields, stored.field->name(), &Field::name) == 0;
   });
   return entry != fields.end() ? &*entry : nullptr;
 }
@@ -103,7 +106,7 @@ bool HasMapEntries(const arrow::DataType& type) {
 
 class ParquetReader final : public BulkReader {
  public:
-  ParquetReader(RandomAccessInput input, const Schema& columns) {
+  ParquetReader(RandomAccessInput input, const Schema& columns, NestedNameMatch name_match) : name_match_(name_match) {
     errors_.CallLibrary("read", [&] { OpenFile(std::move(input)); });
     for (const Field& column : columns) {
       fields_.push_back(
@@ -205,8 +208,10 @@ class ParquetReader final : public BulkReader {
     const size_t leaf_count = leaf_indexes_.size();
     if (type.kind == TypeKind::kRow && stored_type.id() == arrow::Type::STRUCT) {
       for (const Field& child : type.fields) {
-        field.children.push_back(
-            BindField(name + '.' + child.name, child.type, FindNestedField(stored->children, child.name)));
+        const SchemaField* stored_child = name_match_ == NestedNameMatch::kExact
+                                              ? FindStoredField(stored->children, child.name)
+                                              : FindNestedField(stored->children, child.name, type.fields);
+        field.children.push_back(BindField(name + '.' + child.name, child.type, stored_child));
       }
     } else if ((type.kind == TypeKind::kArray && stored_type.id() == arrow::Type::LIST) ||
                (type.kind == TypeKind::kMap && HasMapEntries(stored_type))) {
@@ -378,6 +383,7 @@ class ParquetReader final : public BulkReader {
     }
   }
 
+  const NestedNameMatch name_match_;
   arrow::ProxyMemoryPool memory_pool_{arrow::system_memory_pool()};
   ErrorTranslator errors_;
   parquet::ReaderProperties properties_{&memory_pool_};
@@ -397,8 +403,9 @@ class ParquetReader final : public BulkReader {
 
 }  // namespace
 
-std::unique_ptr<BulkReader> OpenParquetReader(RandomAccessInput input, const Schema& columns) {
-  return std::make_unique<ParquetReader>(std::move(input), columns);
+std::unique_ptr<BulkReader> OpenParquetReader(RandomAccessInput input, const Schema& columns,
+                                              NestedNameMatch name_match) {
+  return std::make_unique<ParquetReader>(std::move(input), columns, name_match);
 }
 
 }  // namespace lockstep

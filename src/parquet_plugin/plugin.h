@@ -8,7 +8,8 @@
 
 namespace lockstep {
 
-std::unique_ptr<BulkReader> OpenParquetReader(RandomAccessInput input, const Schema& columns);
+std::unique_ptr<BulkReader> OpenParquetReader(RandomAccessInput input, const Schema& columns,
+                                              NestedNameMatch name_match);
 std::unique_ptr<BulkWriter> CreateParquetWriter(const Schema& columns, const ParquetWriterOptions& options,
                                                 ByteConsumer consume);
 

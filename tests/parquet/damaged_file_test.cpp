@@ -120,7 +120,8 @@ int64_t ReadFile(const std::string& content, const Schema& columns, int64_t skip
     LOCKSTEP_CHECK(position + output.size() <= content.size(), "a read at {} passes the file's end", position);
     content.copy(output.data(), output.size(), position);
   };
-  const std::unique_ptr<BulkReader> reader = OpenParquetReader({content.size(), read_bytes}, columns);
+  const std::unique_ptr<BulkReader> reader =
+      OpenParquetReader({content.size(), read_bytes}, columns, NestedNameMatch::kAnyCase);
   EXPECT_FALSE(reader->SerializeFooter().empty());
   reader->SkipRows(skipped_row_count);
   int64_t row_count = 0;

@@ -1,5 +1,6 @@
 #include "connectors/filesystem/bulk_file_reader.h"
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <deque>
@@ -29,6 +30,11 @@ void AddRows(const Batch& rows, uint64_t first_offset, uint64_t end_offset, Byte
 
 ByteFingerprint HashColumns(const Schema& columns) {
   return ComputeByteFingerprint(DataType{.kind = TypeKind::kRow, .fields = columns}.ToString());
+}
+
+bool ContainsRow(const Schema& fields) {
+  return std::ranges::any_of(
+      fields, [](const Field& field) { return field.type.kind == TypeKind::kRow || ContainsRow(field.type.fields); });
 }
 
 // The memory of one open BulkReader. That is several MiB, and a table can have thousands of files, so all readers of
@@ -94,7 +100,7 @@ class BulkFileReader final : public PartitionReader {
       if (content->Read(position, output) < output.size()) ThrowChangedFile();
     };
     const RandomAccessInput input{static_cast<uint64_t>(status->size), read_bytes};
-    std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns_);
+    std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns_, NestedNameMatch::kAnyCase);
     PrefixChecksum footer{.change_time_ns = status->change_time_ns};
     footer.AddBytes(reader->SerializeFooter());
     if (next_offset_ > 0 && token_.prefix && token_.prefix->crc != footer.crc) ThrowChangedFile();
@@ -109,12 +115,14 @@ class BulkFileReader final : public PartitionReader {
   void VerifyConsumedRows(const RandomAccessInput& input, int64_t change_time_ns, int64_t row_count) {
     FileCursor& cursor = token_.cursor;
     const bool has_same_columns = cursor.head.hash == HashColumns(columns_).hash;
+    const bool has_exact_name_hash = token_.hashed_columns.empty() && ContainsRow(columns_);
     // A reader without columns returns the same rows from every file with this footer.
     if (next_offset_ > 0 && !columns_.empty() && token_.prefix.value().change_time_ns != change_time_ns) {
       const Schema& hashed_columns = has_same_columns ? columns_ : token_.hashed_columns;
       if (cursor.head.hash == HashColumns(hashed_columns).hash) {
         ByteFingerprint actual;
-        HashRowsBefore(input, hashed_columns, cursor.tail.size, actual);
+        HashRowsBefore(input, hashed_columns, has_exact_name_hash ? NestedNameMatch::kExact : NestedNameMatch::kAnyCase,
+                       cursor.tail.size, actual);
         if (actual.hash != cursor.tail.hash) ThrowChangedFile();
       } else if (next_offset_ < row_count) {
         throw JobError(
@@ -122,15 +130,15 @@ class BulkFileReader final : public PartitionReader {
             "columns that it used. Resume the job without the edit until its next checkpoint, and then edit it");
       }
     }
-    if (next_offset_ == 0 || !has_same_columns) cursor = {.head = HashColumns(columns_)};
+    if (next_offset_ == 0 || !has_same_columns || has_exact_name_hash) cursor = {.head = HashColumns(columns_)};
     token_.hashed_columns = columns_;
-    HashRowsBefore(input, columns_, next_offset_, cursor.tail);
+    HashRowsBefore(input, columns_, NestedNameMatch::kAnyCase, next_offset_, cursor.tail);
   }
 
-  void HashRowsBefore(const RandomAccessInput& input, const Schema& columns, uint64_t end_offset,
-                      ByteFingerprint& fingerprint) const {
+  void HashRowsBefore(const RandomAccessInput& input, const Schema& columns, NestedNameMatch name_match,
+                      uint64_t end_offset, ByteFingerprint& fingerprint) const {
     if (fingerprint.size >= end_offset) return;
-    const std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns);
+    const std::unique_ptr<BulkReader> reader = format_.OpenReader(input, columns, name_match);
     reader->SkipRows(static_cast<int64_t>(fingerprint.size));
     while (fingerprint.size < end_offset) {
       const Batch rows = reader->ReadRows(kVerificationReadSize);

@@ -23,12 +23,12 @@ std::string FormatPartitionName(const ArchiveFiles::key_type& key) {
   return fmt::format("{}-{}", key.first, key.second);
 }
 
-ArchiveFiles ListArchiveFiles(const FileTable& table) {
+ArchiveFiles ListArchiveFiles(const FileTable& table, ObjectPathStyle path_style) {
   // The HDFS connector adds the end offset.
   static const RE2 kNamePattern(R"((?:.*/)?([^/+]+)\+(\d{1,6})\+(\d+)(?:\+\d+)?(?:\.[^/]*)?)");
   static const RE2 kKeyOrHeaderPattern(R"(\+\d+\.(?:keys|headers)\.[^/+]*$)");
   ArchiveFiles partitions;
-  for (const auto& [name, status] : table.listing().ListFiles()) {
+  for (const auto& [name, status] : table.listing().ListFiles(path_style)) {
     ArchiveFiles::key_type key;
     int64_t start_offset = 0;
     if (!RE2::FullMatch(name, kNamePattern, &key.first, &key.second, &start_offset) || start_offset > kMaxOffset / 2) {
@@ -38,7 +38,7 @@ ArchiveFiles ListArchiveFiles(const FileTable& table) {
           name, table.name());
     }
     table.CheckPartitionValues(name);
-    partitions[key].push_back({name, status, start_offset, !RE2::PartialMatch(name, kKeyOrHeaderPattern)});
+    partitions[key].push_back({name, status, start_offset, !RE2::PartialMatch(name, kKeyOrHeaderPattern), path_style});
     // A partition without records has no file, but it has an index.
     while (--key.second >= 0 && !partitions.contains(key)) partitions[key];
     if (partitions.size() > size_t{1} << kPartitionIndexBits) {
@@ -80,12 +80,14 @@ class ConnectSession final : public SourceSession {
 
   std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                  const ReadPosition& position, Task /*on_readable*/) override {
-    const auto list_files = [this, partition] {
+    const ArchiveDescriptor descriptor = ArchiveDescriptor::Parse(partition.descriptor);
+    const auto list_files = [this, partition, descriptor] {
+      if (descriptor.file_count == 0) return std::span<const ArchiveFile>();
       const std::scoped_lock lock(mutex_);
-      if (!partitions_) partitions_ = ListArchiveFiles(*options_.table);
+      if (!partitions_) partitions_ = ListArchiveFiles(*options_.table, descriptor.path_style);
       return SelectListedFiles(*options_.table, *partitions_, partition);
     };
-    const int64_t offset = std::max(position.offset, ArchiveDescriptor::Parse(partition.descriptor).start_offset);
+    const int64_t offset = std::max(position.offset, descriptor.start_offset);
     return CreateConnectReader(options_, partition_index, partition.name, list_files, {position.resume_token, offset});
   }
 
@@ -117,13 +119,18 @@ class ConnectArchiveSource final : public Source {
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
 
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
-    const ArchiveFiles archive = ListArchiveFiles(*options_.table);
+    ObjectPathStyle path_style = ObjectPathStyle::kKey;
+    for (const PartitionInfo& partition : known) {
+      const ArchiveDescriptor descriptor = ArchiveDescriptor::Parse(partition.descriptor);
+      if (descriptor.file_count > 0) path_style = descriptor.path_style;
+    }
+    const ArchiveFiles archive = ListArchiveFiles(*options_.table, path_style);
     for (const PartitionInfo& partition : known) SelectListedFiles(*options_.table, archive, partition);
     if (!known.empty()) return known;
     std::vector<PartitionInfo> partitions;
     for (const auto& [key, files] : archive) {
       const ArchiveDescriptor descriptor{files.size(), HashFileNames(files),
-                                         files.empty() ? 0 : files.front().start_offset};
+                                         files.empty() ? 0 : files.front().start_offset, path_style};
       partitions.push_back({FormatPartitionName(key), descriptor.ToString()});
       for (const ArchiveFile& file : files) partitions.back().weight += static_cast<double>(file.status.size);
     }
@@ -155,11 +162,15 @@ std::shared_ptr<const Source> CreateConnectArchiveSource(const ConnectorContext&
 ArchiveDescriptor ArchiveDescriptor::Parse(const std::string& text) {
   ArchiveDescriptor descriptor;
   char separator = 0;
+  bool has_key_style = false;
   std::istringstream(text) >> descriptor.file_count >> separator >> descriptor.name_hash >> separator >>
-      descriptor.start_offset;
+      descriptor.start_offset >> separator >> has_key_style;
+  descriptor.path_style = has_key_style ? ObjectPathStyle::kKey : ObjectPathStyle::kLocation;
   return descriptor;
 }
 
-std::string ArchiveDescriptor::ToString() const { return fmt::format("{},{},{}", file_count, name_hash, start_offset); }
+std::string ArchiveDescriptor::ToString() const {
+  return fmt::format("{},{},{},{:d}", file_count, name_hash, start_offset, path_style == ObjectPathStyle::kKey);
+}
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "connectors/connector_context.h"
+#include "connectors/filesystem/file_content.h"
 
 // A filesystem table whose files are named TOPIC+PARTITION+START_OFFSET, as Kafka Connect writes them. Its partitions
 // and offsets are those of the topics, so a live job's overrides and skips apply to it (docs/files.md).
@@ -19,6 +20,7 @@ struct ArchiveDescriptor {
   size_t file_count = 0;
   uint64_t name_hash = 0;
   int64_t start_offset = 0;
+  ObjectPathStyle path_style = ObjectPathStyle::kLocation;
 };
 
 }  // namespace lockstep

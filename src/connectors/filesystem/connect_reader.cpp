@@ -91,7 +91,8 @@ class ConnectReader final : public PartitionReader {
                     file.status.size,
                     file.status.modification_time_ms,
                     std::make_shared<RecordSkips>(),
-                    /*has_topic_offsets=*/true};
+                    /*has_topic_offsets=*/true,
+                    file.path_style};
     std::vector<FieldPath> fields = {options_.timestamp_field};
     if (offset_decoder_) fields.push_back(options_.offset_field);
     auto reader = table.CreateReader(partition_index_, input, {.continues_after_syntax_error = true}, position, fields);

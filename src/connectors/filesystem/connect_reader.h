@@ -12,6 +12,7 @@ struct ArchiveFile {
   InputFileStatus status;
   int64_t start_offset = 0;  // No record of the file has a lower one.
   bool has_values = true;    // False for the keys or headers that Connect stores beside them.
+  ObjectPathStyle path_style = ObjectPathStyle::kKey;
 };
 
 struct ArchiveOptions {

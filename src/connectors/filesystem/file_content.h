@@ -8,6 +8,13 @@
 
 namespace lockstep {
 
+// The text that 'source.path.regex-pattern' and 'file.path' have for an S3 object. A job keeps that of its first
+// listing, in the descriptors of its partitions.
+enum class ObjectPathStyle {
+  kLocation,  // s3://BUCKET/KEY, up to release 0.4.0.
+  kKey,       // /KEY, as in Flink.
+};
+
 // The bytes of an input file, decompressed if its extension names a codec. It holds a file descriptor between calls
 // only while the process has enough of them. Not thread-safe.
 class FileContent {

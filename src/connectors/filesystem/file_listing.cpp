@@ -23,15 +23,16 @@ std::filesystem::path ReadRootPath(const ConnectorContext& context) {
   return (context.working_directory / path).lexically_normal();
 }
 
-bool StartsWithScheme(std::string_view pattern) {
-  ConsumePrefix(pattern, "^");
-  return pattern.starts_with("s3:");
+// Flink's paths have no empty component, so a pattern with "://" is not meant for them.
+bool HasScheme(std::string pattern) {
+  std::erase(pattern, '\\');
+  return pattern.starts_with("s3:") || pattern.starts_with("^s3:") || pattern.find("://") != std::string::npos;
 }
 
 }  // namespace
 
-std::string GetUriPath(const std::string& location) {
-  if (!IsS3Location(location)) return location;
+std::string FormatObjectPath(const std::string& location, ObjectPathStyle style) {
+  if (style == ObjectPathStyle::kLocation || !IsS3Location(location)) return location;
   return location.substr(std::min(location.find('/', location.find("://") + 3), location.size()));
 }
 
@@ -45,14 +46,10 @@ FileListing::FileListing(const ConnectorContext& context)
     : table_name_(context.table->name),
       root_(ReadRootPath(context)),
       path_pattern_(FindPatternOption(context.options, "source.path.regex-pattern")),
-      pattern_has_scheme_(StartsWithScheme(context.options.FindString("source.path.regex-pattern").value_or(""))),
+      pattern_has_scheme_(HasScheme(context.options.FindString("source.path.regex-pattern").value_or(""))),
       key_columns_(ReadFilePartitioning(context.options, /*is_source=*/true).key_columns) {}
 
 bool FileListing::MatchesPathPattern(const std::filesystem::path& path) const {
-  return MatchesLocationPattern(pattern_has_scheme_ ? path.native() : GetUriPath(path));
-}
-
-bool FileListing::MatchesLocationPattern(const std::filesystem::path& path) const {
   return !path_pattern_ || path_pattern_->MatchesWhole(ConvertToValidUtf8(path.native()));
 }
 
@@ -68,8 +65,9 @@ bool FileListing::IsHidden(const std::filesystem::path& name) const {
   return true;
 }
 
-std::map<std::string, InputFileStatus> FileListing::ListFiles() const {
-  return IsS3Location(root_.native()) ? ListObjects() : ListLocalFiles();
+std::map<std::string, InputFileStatus> FileListing::ListFiles(ObjectPathStyle style) const {
+  if (!IsS3Location(root_.native())) return ListLocalFiles();
+  return ListObjects(pattern_has_scheme_ ? ObjectPathStyle::kLocation : style);
 }
 
 InputFileStatus FileListing::ReadStatus(const std::string& name) const {
@@ -79,18 +77,39 @@ InputFileStatus FileListing::ReadStatus(const std::string& name) const {
   return *status;
 }
 
-std::map<std::string, InputFileStatus> FileListing::ListObjects() const {
+bool FileListing::HasHiddenComponent(const std::filesystem::path& name) const {
+  return std::ranges::any_of(name, std::bind_front(&FileListing::IsHidden, this));
+}
+
+// The other servers of a divided directory have other objects, so only its name can show that none is selected.
+bool FileListing::MaySelectBelow(const std::string& directory_name, ObjectPathStyle style) const {
+  const std::string prefix = FormatObjectPath(ResolveFileName(root_, directory_name), style);
+  return !HasHiddenComponent(directory_name) &&
+         (!path_pattern_ || path_pattern_->MayMatchWithPrefix(ConvertToValidUtf8(prefix)));
+}
+
+std::map<std::string, InputFileStatus> FileListing::ListObjects(ObjectPathStyle style) const {
   std::map<std::string, InputFileStatus> files;
   if (const std::optional<InputFileStatus> status = ReadFileStatus(root_)) {
-    if (MatchesPathPattern(root_)) files[root_] = *status;
-    return files;
+    files[root_] = *status;
+  } else {
+    files = ListS3Files(root_, [&](const std::string& name) { return MaySelectBelow(name, style); });
+    if (files.empty()) throw JobError("the path {} of table '{}' has no objects", root_.string(), table_name_);
+    std::erase_if(files, [&](const auto& file) { return HasHiddenComponent(file.first); });
   }
-  files = ListS3Files(root_);
-  if (files.empty()) throw JobError("the path {} of table '{}' has no objects", root_.string(), table_name_);
+  std::string matching_location;  // Of an object that is not selected.
   std::erase_if(files, [&](const auto& file) {
-    return std::ranges::any_of(std::filesystem::path(file.first), std::bind_front(&FileListing::IsHidden, this)) ||
-           !MatchesPathPattern(ResolveFileName(root_, file.first));
+    const std::string location = ResolveFileName(root_, file.first);
+    if (MatchesPathPattern(FormatObjectPath(location, style))) return false;
+    if (matching_location.empty() && MatchesPathPattern(location)) matching_location = location;
+    return true;
   });
+  if (files.empty() && !matching_location.empty()) {
+    throw JobError(
+        "'source.path.regex-pattern' of table '{}' selects no object: it matches {}, but applies to {}, as in Flink; "
+        "remove the bucket from the pattern, or start it with 's3://'",
+        table_name_, matching_location, FormatObjectPath(matching_location, style));
+  }
   return files;
 }
 

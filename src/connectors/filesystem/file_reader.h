@@ -5,6 +5,7 @@
 #include <string>
 
 #include "connectors/chunk_buffer.h"
+#include "connectors/filesystem/file_content.h"
 #include "connectors/record_skips.h"
 #include "connectors/source.h"
 
@@ -18,6 +19,7 @@ struct InputFile {
   int64_t modification_time_ms = 0;
   std::shared_ptr<const RecordSkips> skips;
   bool has_topic_offsets = false;  // The job numbers and skips its records as Kafka did (connect_archive.h).
+  ObjectPathStyle path_style = ObjectPathStyle::kLocation;
 };
 
 struct FileChunk : RecordChunk {

@@ -20,20 +20,24 @@ namespace lockstep {
 namespace {
 
 // A partition's name is its path below `root`, and its descriptor holds the size, the modification time and, after
-// release 0.2.0, the RecordNumbering.
+// release 0.2.0, the RecordNumbering. That of an S3 object with ObjectPathStyle::kKey ends with another 1.
 std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::path& root,
                                                          const PartitionInfo& partition) {
   InputFile file{.path = ResolveFileName(root, partition.name)};
   RecordNumbering numbering;
+  bool has_key_style = false;
   std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms >>
-      numbering.continues_after_syntax_error >> numbering.includes_blank_lines >> numbering.min_blank_line_offset;
+      numbering.continues_after_syntax_error >> numbering.includes_blank_lines >> numbering.min_blank_line_offset >>
+      has_key_style;
+  file.path_style = has_key_style ? ObjectPathStyle::kKey : ObjectPathStyle::kLocation;
   file.partition_name = FormatSkipName(partition.name, numbering);
   return {std::move(file), numbering};
 }
 
 std::string FormatDescriptor(const InputFile& file, const RecordNumbering& numbering) {
-  return fmt::format("{} {} {:d} {:d} {}", file.size, file.modification_time_ms, numbering.continues_after_syntax_error,
-                     numbering.includes_blank_lines, numbering.min_blank_line_offset);
+  return fmt::format("{} {} {:d} {:d} {}{}", file.size, file.modification_time_ms,
+                     numbering.continues_after_syntax_error, numbering.includes_blank_lines,
+                     numbering.min_blank_line_offset, file.path_style == ObjectPathStyle::kKey ? " 1" : "");
 }
 
 // Opens its reader in the first read, which may block and throw.
@@ -69,7 +73,9 @@ class FileSource final : public Source {
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
 
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
-    std::map<std::string, InputFileStatus> files = table_->listing().ListFiles();
+    const ObjectPathStyle path_style =
+        known.empty() ? ObjectPathStyle::kKey : ParseFilePartition({}, known.front()).first.path_style;
+    std::map<std::string, InputFileStatus> files = table_->listing().ListFiles(path_style);
     if (files.size() > size_t{1} << kPartitionIndexBits) {
       throw JobError("table '{}' has {} files; the limit is {}", table_->name(), files.size(),
                      1 << kPartitionIndexBits);
@@ -78,10 +84,11 @@ class FileSource final : public Source {
       std::vector<PartitionInfo> partitions;
       partitions.reserve(files.size());
       // A suggested entry names the blank lines also if the format counts them, since its options may still change.
-      const std::string numbering = fmt::format(" 1 {:d}", table_->is_csv() && !has_optional_blank_lines_);
+      std::string suffix = fmt::format(" 1 {:d}", table_->is_csv() && !has_optional_blank_lines_);
+      if (IsS3Location(table_->listing().root().native())) suffix += " 0 1";
       for (const auto& [name, status] : files) {
         table_->CheckPartitionValues(name);
-        partitions.emplace_back(DescribeFile(name, status)).descriptor += numbering;
+        partitions.emplace_back(DescribeFile(name, status)).descriptor += suffix;
         UpdateRecordNumbering(0, partitions.back());
       }
       return partitions;
@@ -250,10 +257,9 @@ class FileSource final : public Source {
         FormatDescriptor(file, {numbering.continues_after_syntax_error, /*includes_blank_lines=*/true, min_offset});
   }
 
-  // Up to release 0.2.0, the pattern matched bytes, and did not apply to a table's only file. Up to 0.4.0, it
-  // matched the scheme and the bucket too.
+  // Up to release 0.2.0, the pattern matched bytes, and did not apply to a table's only file.
   bool MayHaveMatchedEarlier(const std::filesystem::path& path) const {
-    if (IsS3Location(path.native())) return table_->listing().MatchesLocationPattern(path) && ReadFileStatus(path);
+    if (IsS3Location(path.native())) return false;
     std::error_code error;
     return !table_->listing().MatchesPathPattern(path) &&
            (path == table_->listing().root() || !IsAscii(path.native())) && exists(path, error);

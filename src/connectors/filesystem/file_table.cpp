@@ -193,7 +193,7 @@ FieldPath FileTable::ReadFieldOption(OptionReader& options, const std::string& k
 }
 
 Value FileTable::GetMetadata(const InputFile& file, const MetadataColumn& column) const {
-  if (column.key == "file.path") return {GetUriPath(file.path)};
+  if (column.key == "file.path") return {FormatObjectPath(file.path, file.path_style)};
   if (column.key == "file.name") return {std::filesystem::path(file.path).filename().string()};
   if (column.key == "file.size") return {file.size};
   if (column.key == "file.modification-time") return {Timestamp{file.modification_time_ms}};

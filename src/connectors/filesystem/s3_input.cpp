@@ -41,8 +41,8 @@ InputFileStatus GetFileStatus(const S3ObjectInfo& object) {
 [[noreturn]] void ThrowPartialLocation(const std::string& bucket, const std::string& position_key) {
   throw JobError(
       "a source cannot read all objects below s3://{}/{}, which Lockstep has divided among several S3 servers. Copy "
-      "the visible files of all those servers to one path, without `_lockstep`, or read a path that does not contain "
-      "this one",
+      "the visible files of all those servers to one path, without `_lockstep`, or exclude this directory by the "
+      "table's 'path' or by the start of its 'source.path.regex-pattern'",
       bucket, position_key.substr(0, position_key.size() - std::strlen(kServerPositionKey)));
 }
 
@@ -91,13 +91,18 @@ class S3Content final : public FileContent {
 
 }  // namespace
 
-std::map<std::string, InputFileStatus> ListS3Files(const std::string& location) {
+std::map<std::string, InputFileStatus> ListS3Files(
+    const std::string& location, const std::function<bool(const std::string& name)>& may_read_directory) {
   const auto [bucket, prefix] = SplitLocation(location.ends_with('/') ? location : location + '/');
   CheckEnclosingSinks(bucket, prefix);
   std::map<std::string, InputFileStatus> files;
   for (const S3ObjectInfo& object : ListObjects(bucket, prefix)) {
-    if (('/' + object.key).ends_with(std::string("/") + kServerPositionKey)) ThrowPartialLocation(bucket, object.key);
-    if (!object.key.ends_with('/')) files[object.key.substr(prefix.size())] = GetFileStatus(object);
+    const std::string name = object.key.substr(prefix.size());
+    if (('/' + name).ends_with(std::string("/") + kServerPositionKey) &&
+        may_read_directory(name.substr(0, name.size() - std::strlen(kServerPositionKey)))) {
+      ThrowPartialLocation(bucket, object.key);
+    }
+    if (!object.key.ends_with('/')) files[name] = GetFileStatus(object);
   }
   return files;
 }

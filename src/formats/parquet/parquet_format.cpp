@@ -79,8 +79,9 @@ class ParquetFormat final : public BulkFormat {
                     column->name, table.name, column->type.ToString());
   }
 
-  std::unique_ptr<BulkReader> OpenReader(RandomAccessInput input, const Schema& columns) const override {
-    return GetPlugin().open_reader(std::move(input), columns);
+  std::unique_ptr<BulkReader> OpenReader(RandomAccessInput input, const Schema& columns,
+                                         NestedNameMatch name_match) const override {
+    return GetPlugin().open_reader(std::move(input), columns, name_match);
   }
 
  private:

@@ -21,7 +21,8 @@ struct ParquetWriterOptions {
 };
 
 struct ParquetPlugin {
-  std::unique_ptr<BulkReader> (*open_reader)(RandomAccessInput input, const Schema& columns);
+  std::unique_ptr<BulkReader> (*open_reader)(RandomAccessInput input, const Schema& columns,
+                                             NestedNameMatch name_match);
   std::unique_ptr<BulkWriter> (*create_writer)(const Schema& columns, const ParquetWriterOptions& options,
                                                ByteConsumer consume);
 };

@@ -3,6 +3,7 @@
 import datetime
 import gzip
 import json
+import uuid
 
 import pyarrow
 import pyarrow.parquet
@@ -89,7 +90,7 @@ def test_path_names_one_object_or_none(tmp_path, minio):
 
 def write_copy_job(directory, path, options=""):
     (directory / "job.sql").write_text(f"""
-        CREATE TABLE events (id INT, location STRING METADATA FROM 'file.path')
+        CREATE TABLE events (id BIGINT, location STRING METADATA FROM 'file.path')
         WITH ('connector' = 'filesystem', 'path' = '{path}', 'format' = 'json' {options});
         CREATE TABLE copied WITH ('connector' = 'filesystem', 'path' = 'output/copied', 'format' = 'json')
         AS SELECT * FROM events;""")
@@ -99,7 +100,11 @@ def read_copied_rows(directory):
     return [json.loads(line) for line in read_committed_rows(directory / "output").get("copied", [])]
 
 
-@pytest.mark.parametrize("pattern_start", ["", f"s3://{BUCKET}"], ids=["path", "location"])
+@pytest.mark.parametrize(
+    "pattern_start",
+    ["", f"s3://{BUCKET}", f"(s3://{BUCKET})", rf"s3a?:\/\/{BUCKET}"],
+    ids=["path", "location", "group", "escapes"],
+)
 def test_pattern_and_metadata_have_the_path_without_the_bucket(tmp_path, minio, pattern_start):
     (tmp_path / "events.json").write_text('{"id": 1}\n')
     for month in ("march", "april"):
@@ -136,3 +141,45 @@ def test_a_recovery_does_not_list_each_finished_object(minio, monkeypatch, tmp_p
                 job.wait_for_checkpoints(3)
     listing_count = sum("list-type" in path for path in paths)
     assert listing_count < object_count
+
+
+def test_pattern_that_matches_only_with_the_bucket_fails_the_job(tmp_path, minio):
+    (tmp_path / "events.json").write_text('{"id": 1}\n')
+    upload_file(minio, tmp_path / "events.json", f"{tmp_path.name}/events.json")
+    write_copy_job(tmp_path, f"s3://{BUCKET}/{tmp_path.name}", f", 'source.path.regex-pattern' = '.*/{BUCKET}/.*'")
+    assert "remove the bucket" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+
+
+@pytest.mark.parametrize(
+    ("sink_name", "pattern", "is_excluded"),
+    [
+        ("_staging", None, True),
+        ("charges", "/[^/]+/bids/.*", True),
+        ("charges", f"s3://{BUCKET}/[^/]+/bids/.*", True),
+        ("charges", "(?!/[^/]+/charges/).*", True),
+        # Another server of the sink could have a matching object.
+        ("charges", ".*/bids/.*", False),
+        ("charges", "/[^/]+/(bids|charges/region=1)/.*", False),
+    ],
+)
+def test_path_may_contain_an_excluded_divided_sink(tmp_path, minio, sink_name, pattern, is_excluded):
+    prefix = uuid.uuid4().hex  # The cases can have the same `tmp_path.name`.
+    (tmp_path / "events.json").write_text('{"id": 1}\n')
+    for name in ("bids/events.json", f"{sink_name}/region=0/part.json", f"{sink_name}/_lockstep/server"):
+        upload_file(minio, tmp_path / "events.json", f"{prefix}/{name}")
+    options = f", 'source.path.regex-pattern' = '{pattern}'" if pattern else ""
+    write_copy_job(tmp_path, f"s3://{BUCKET}/{prefix}", options)
+    result = run_lockstep(tmp_path, "run", "job.sql", expected_status=0 if is_excluded else FAILED_STATUS)
+    if is_excluded:
+        assert read_copied_rows(tmp_path) == [{"id": 1, "location": f"/{prefix}/bids/events.json"}]
+    else:
+        assert "divided among several S3 servers" in result.stderr
+
+
+def test_metadata_of_an_archive_has_the_path_without_the_bucket(tmp_path, minio):
+    (tmp_path / "events.json").write_text('{"id": 1}\n')
+    upload_file(minio, tmp_path / "events.json", f"{tmp_path.name}/events+0+0.json")
+    options = ", 'scan.archive.layout' = 'kafka-connect', 'scan.order.timestamp-column' = 'id'"
+    write_copy_job(tmp_path, f"s3://{BUCKET}/{tmp_path.name}", options)
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_copied_rows(tmp_path) == [{"id": 1, "location": f"/{tmp_path.name}/events+0+0.json"}]

@@ -218,6 +218,15 @@ def test_only_nested_fields_match_in_another_letter_case(tmp_path):
     assert read_copied_rows(tmp_path) == [expected_row]
 
 
+@pytest.mark.parametrize("stored_name", ["priceMicros", "pricemicros"])
+def test_a_nested_field_belongs_to_the_declared_field_with_its_exact_name(tmp_path, stored_name):
+    write_samples(tmp_path, {"id": [1], "detail": [{stored_name: 5}]})
+    write_parquet_job(tmp_path, "id INT, detail ROW<priceMicros INT, pricemicros INT>")
+    run_lockstep(tmp_path, "run", "job.sql")
+    expected_detail = {"priceMicros": None, "pricemicros": None} | {stored_name: 5}
+    assert read_copied_rows(tmp_path) == [{"id": 1, "detail": expected_detail}]
+
+
 @pytest.mark.parametrize("stored_row_count", [0, 20, 63])
 def test_row_count_is_that_of_the_row_groups(tmp_path, stored_row_count):
     write_samples(tmp_path, {"id": range(60)}, row_group_size=20)

@@ -1,4 +1,4 @@
-"""The recorded jobs of releases 0.1.0 and 0.2.0 that are hard to upgrade."""
+"""The recorded jobs of earlier releases that are hard to upgrade."""
 
 import os
 import subprocess
