@@ -52,7 +52,8 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
                  .fires_windows = !is_blocked,
                  .is_checkpoint = has_checkpoint_request_,
                  .is_final = !report.Has(EpochReport::kIsUnfinished),
-                 .median_wall_time_ms = report.ComputeMedianWallTimeMs()};
+                 .median_wall_time_ms = report.ComputeMedianWallTimeMs(),
+                 .median_spread_ms = report.ComputeMedianSpreadMs()};
   bool has_ended = true;
   bool has_progress = false;
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {

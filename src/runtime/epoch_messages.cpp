@@ -130,6 +130,13 @@ int64_t EpochReport::ComputeMedianWallTimeMs() const {
   return sorted_times_ms.empty() ? 0 : sorted_times_ms[sorted_times_ms.size() / 2];
 }
 
+int64_t EpochReport::ComputeMedianSpreadMs() const {
+  std::vector<int64_t> sorted_times_ms = wall_times_ms;
+  std::ranges::sort(sorted_times_ms);
+  const size_t count = sorted_times_ms.size();
+  return count == 0 ? 0 : sorted_times_ms[count / 2] - sorted_times_ms[(count - 1) / 2];
+}
+
 std::string EpochReport::Serialize() const {
   std::string frame;
   ByteWriter writer(frame);
@@ -161,6 +168,7 @@ std::string EpochPlan::Serialize() const {
   writer.Write(FrameKind::kPlan);
   for (const auto flag : kPlanFlags) writer.Write<uint8_t>(this->*flag);
   writer.Write(median_wall_time_ms);
+  writer.Write(median_spread_ms);
   for (const PipelinePlan& pipeline : pipelines) WritePipeline(TiePlanFields(pipeline), pipeline, writer);
   return frame;
 }
@@ -169,6 +177,7 @@ EpochPlan EpochPlan::Parse(ByteReader& reader, size_t pipeline_count) {
   EpochPlan plan{.pipelines = std::vector<PipelinePlan>(pipeline_count)};
   for (const auto flag : kPlanFlags) plan.*flag = reader.Read<uint8_t>() != 0;
   plan.median_wall_time_ms = reader.Read<int64_t>();
+  plan.median_spread_ms = reader.Read<int64_t>();
   for (PipelinePlan& pipeline : plan.pipelines) ReadPipeline(reader, TiePlanFields(pipeline), pipeline);
   return plan;
 }

@@ -120,7 +120,8 @@ struct EpochReport {
   bool Has(Flag flag) const { return (flags & flag) != 0; }
   void Merge(const EpochReport& other);
   void ShiftWallTimes(Duration shift);
-  int64_t ComputeMedianWallTimeMs() const;
+  int64_t ComputeMedianWallTimeMs() const;  // The upper of two middle clocks.
+  int64_t ComputeMedianSpreadMs() const;    // How far the lower one is behind it.
   std::string Serialize() const;
   static EpochReport Parse(ByteReader& reader, size_t pipeline_count);
 };
@@ -147,6 +148,7 @@ struct EpochPlan {
   bool is_draining = false;    // Input is paused until all due results are emitted and all shared logs are replayed.
   bool holds_results = false;  // Shared logs are replayed, and no due result is emitted.
   int64_t median_wall_time_ms = 0;
+  int64_t median_spread_ms = 0;
 
   std::string Serialize() const;
   static EpochPlan Parse(ByteReader& reader, size_t pipeline_count);

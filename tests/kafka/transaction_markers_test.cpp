@@ -61,7 +61,7 @@ TEST(TransactionMarkersTest, ReadableTimesDoNotDependOnFetchesBudgetsOrRestarts)
     for (ReadPosition position; position.offset < partition.stop_offset;) {
       const LogPosition start = ResolveReadPosition(partition, position);
       PrefetchState state(std::make_shared<KafkaPartition>(partition), start, /*reads_committed=*/true);
-      state.RequireTransactionEnds();
+      state.RequireTransactionEnds(/*max_punctual_delay_ms=*/800);
       BatchCursor cursor(std::make_shared<KafkaPartition>(partition), start, {});
       const size_t budget = 1 + random() % 2000;
       while (!cursor.IsFinished() && random() % 20 != 0) {
@@ -90,7 +90,7 @@ TEST(TransactionMarkersTest, ReadableTimesDoNotDependOnFetchesBudgetsOrRestarts)
 class HeldFetchTest : public testing::Test {
  protected:
   HeldFetchTest() {
-    state_.RequireTransactionEnds();
+    state_.RequireTransactionEnds(/*max_punctual_delay_ms=*/800);
     state_.AcceptResponse(MakeFetched(MakeBatch({0, {"a"}, 7}), 3), {});
     EXPECT_EQ(state_.GetStatus({}), ReadStatus::kPending);
     EXPECT_TRUE(state_.NeedsMarkerScan(1));

@@ -110,7 +110,8 @@ class PartitionGenerator {
       record.readable_time = previous.readable_time;
     } else if (scheduler_.DrawChance(transaction_probability_)) {
       record.is_transactional = true;
-      record.readable_time = record.append_time + max_append_delay_ + scheduler_.DrawDuration(1s, 8s);
+      record.readable_time = record.append_time + max_append_delay_ - kAppendDelayMargin +
+                             scheduler_.DrawDuration(2ms, scheduler_.DrawChoice<Duration>({kAppendDelayMargin, 8s}));
     }
     record.readable_time = std::max(record.readable_time, previous.readable_time);
     if (record.readable_time < end_time) records_.push_back(std::move(record));
@@ -155,7 +156,7 @@ Workload DrawTimingWorkload(Scheduler& scheduler, Duration end_time) {
   for (auto& [table_index, source] : workload.connectors.sources) {
     TopicLog log{{.order = ScanOrder::kAppend}};
     log.options.idle_timeout_ms = has_idle_timeouts ? scheduler.DrawChoice<int64_t>({0, 500, 2000, 2000}) : 0;
-    log.options.max_append_delay_ms = scheduler.DrawChoice<int64_t>({1000, 1000, 1000, 8000});
+    log.options.max_append_delay_ms = scheduler.DrawChoice<int64_t>({200, 1000, 1000, 1000, 8000});
     if (has_outages) log.outages = DrawOutages(scheduler, end_time);
     const TimeRange range{-scheduler.DrawChoice<Duration>({0s, 10s, 1min}), end_time};
     for (uint64_t count = scheduler.DrawInteger(1, 3); count > 0; --count)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "connectors/punctual_delay.h"
 #include "runtime/input/lookahead_window.h"
 
 namespace lockstep {
@@ -21,7 +22,7 @@ constexpr int kShiftLagScore = 8 * kRaiseLagScore;
 // Records that precede the attempt count as punctual, so that a restart does not wait for the append delay again.
 Duration EstimateReadableTime(const ChunkArrival& arrival, int64_t clock) {
   if (!arrival.precedes_first_read) return arrival.readable_time;
-  const std::chrono::milliseconds age(std::clamp<int64_t>(arrival.wall_time_ms - clock, 0, kMillisPerDay));
+  const std::chrono::milliseconds age(std::clamp<int64_t>(arrival.min_wall_time_ms - clock, 0, kMillisPerDay));
   return std::min(arrival.readable_time, arrival.time - age);
 }
 
@@ -142,21 +143,24 @@ int64_t AppendOrderBuffer::EstimateArrivalTime(const DecodedChunk& chunk, int64_
 void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int64_t timestamp) {
   if (timestamp == kMinClock) return;
   const ChunkArrival& arrival = chunk.arrival;
-  const int64_t max_delay_ms = table_.watermark_options.max_append_delay_ms;
   const int64_t time = ShiftTimestamp(timestamp, clock_);
   // A node cannot tell its own lost connection from an outage. An append time already shows when the broker was up.
   int64_t readable_time = chunk.has_producer_timestamps ? EstimateArrivalTime(chunk, timestamp) : kMinClock;
+  int64_t max_delay_ms = table_.watermark_options.max_append_delay_ms;
   // The time in the log is preferred, because a backfill finds it too.
-  if (chunk.readable_timestamp > time + max_delay_ms)
+  if (const int64_t punctual_delay_ms = GetMaxPunctualDelayMs(table_.watermark_options);
+      chunk.readable_timestamp > time + punctual_delay_ms) {
+    max_delay_ms = punctual_delay_ms;
     readable_time = std::min(chunk.readable_timestamp, arrival.wall_time_ms + kMaxTimestampLeadMs);
+  }
   const int64_t step = table_.GetFirstStep(readable_time);
   if (readable_time <= time + max_delay_ms || step <= table_.GetFirstStep(std::max(time, clock_.time))) return;
   const int64_t offset = chunk.offsets.front();
   SetClock(table_.GetStartTime(step), offset);
   record_overrides_.push_back(
       {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = MakePosition(offset), .step = step});
-  min_readable_time_ = arrival.time - std::chrono::milliseconds(
-                                          std::clamp<int64_t>(arrival.wall_time_ms - readable_time, 0, kMillisPerDay));
+  min_readable_time_ = arrival.time - std::chrono::milliseconds(std::clamp<int64_t>(
+                                          arrival.min_wall_time_ms - readable_time, 0, kMillisPerDay));
 }
 
 // Whether `step` is too early for the next record. A cut is the key of a row, whereas a checkpoint's position follows
@@ -214,7 +218,7 @@ std::optional<bool> AppendOrderBuffer::ShouldIgnoreTimestamp(const PendingChunk&
   if (table_.GetFirstStep(timestamp) <= table_.GetFirstStep(clock_.time)) return false;
   if (timestamp > arrival.wall_time_ms + kMaxTimestampLeadMs) {
     // Steps must keep ending even if the clock of every producer is ahead.
-    table_.clock_history.RecordClock(arrival.time, arrival.wall_time_ms);
+    table_.clock_history.RecordClock(arrival.time, arrival.min_wall_time_ms);
     return true;
   }
   if (!arrival.is_backlog || timestamp <= clock_.time + kMaxTimestampLeadMs) return false;

@@ -215,6 +215,7 @@ void PartitionInput::AppendChunk(CompletedRead& read) {
                     std::min(end_offsets_.FindReadableTime(chunk_end_offset).value(), read.readable_time),
                     !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge,
                     chunk_end_offset <= *first_end_offset_};
+  chunk->arrival.min_wall_time_ms = chunk->arrival.wall_time_ms - table_.median_spread_ms;
   chunk->arrival.caught_up_time = caught_up_time_;
   const ReadDelay delay = read_delay_timer_.RecordChunk(!chunk->offsets.empty(), now - read.unreadable_time, now);
   chunk->arrival.read_delay = delay.end_time - delay.start_time;

@@ -45,7 +45,7 @@ void PassTracker::AddTable(const PhysicalPlan& plan, int pipeline_index, const S
 
 void PassTracker::RecordReport(const EpochReport& report, Duration plan_time, Duration now) {
   if (tables_.size() < 2) return;
-  wall_time_offset_ = milliseconds(report.ComputeMedianWallTimeMs()) - now;
+  wall_time_offset_ = milliseconds(report.ComputeMedianWallTimeMs() - report.ComputeMedianSpreadMs()) - now;
   for (auto& [pipeline_index, table] : tables_) {
     const PipelineReport& pipeline = report.pipelines[pipeline_index];
     table.latest_clock = std::max(table.latest_clock, pipeline.clocks.latest);

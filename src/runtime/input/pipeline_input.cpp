@@ -398,6 +398,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   last_report_.reset();
   for (TableScanState& table : tables_) {
     table.median_clock_offset = median_clock_.GetOffset();
+    table.median_spread_ms = plan.median_spread_ms;
     table.input_clock.RecordPlan(scheduler_.GetTime(), plan.median_wall_time_ms,
                                  plan.pipelines[pipeline_index_].max_clock);
   }

@@ -29,6 +29,9 @@ struct ChunkArrival {
   Duration read_delay{};                   // This node saw that its first record may have been unreadable for so long.
   Duration read_delay_age{};               // That delay ended so long before `time`.
   std::optional<Duration> caught_up_time;  // None of its records was readable then.
+  // By the lower of two middle clocks, of which one may be wrong. Only this time may advance a table's clock or date a
+  // record back.
+  int64_t min_wall_time_ms = 0;
 };
 
 // The rows of one RecordChunk.

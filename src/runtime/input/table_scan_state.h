@@ -45,6 +45,7 @@ struct TableScanState {
   TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
   Duration clocks_time{};
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
+  int64_t median_spread_ms = 0;    // From the last plan.
 
   bool is_timestamp_order = false;  // See TimestampOrderBuffer.
   InputClock input_clock;           // Only in timestamp order.

@@ -66,7 +66,8 @@ def test_node_with_a_wrong_clock_keeps_the_audit_trail(kafka, driver, tmp_path):
     assert count_listed_late_records(tmp_path) == late_count
 
 
-def test_one_fast_clock_of_three_expires_no_state(kafka, driver, tmp_path):
+@pytest.mark.parametrize("stops_node", [False, True])
+def test_one_fast_clock_of_three_expires_no_state(stops_node, kafka, driver, tmp_path):
     """A timestamp in the future is replaced by the present, which the fast node must not take from its own clock."""
     partition_count = 6
     topic = create_topic(driver, partition_count)
@@ -74,13 +75,16 @@ def test_one_fast_clock_of_three_expires_no_state(kafka, driver, tmp_path):
     messages = make_messages(range(partition_count), partition_count)
     future_ms = round((time.time() + 0.75 * HOUR_SECONDS) * 1000)
     future_messages = [Message(message.value, message.partition, timestamp=future_ms) for message in messages]
-    with start_node(tmp_path), start_node(tmp_path), start_node_with_clock_offset(tmp_path, HOUR_SECONDS // 2):
+    with start_node(tmp_path), start_node(tmp_path) as node, start_node_with_clock_offset(tmp_path, HOUR_SECONDS // 2):
         wait_for_nodes(tmp_path, 3)
         submit_job(tmp_path, "job.sql")
         for round_count, round_messages in enumerate([messages, future_messages, messages], 1):
             driver.produce(topic, round_messages)
             event_count = round_count * partition_count
             wait_until(lambda count=event_count: get_status(tmp_path, "job").get("input_events") == count, "the input")
+            if stops_node and round_count == 1:
+                node.stop()
+                wait_for_nodes(tmp_path, 2)
             wait_for_checkpoints(
                 tmp_path, "job", 20
             )  # They take at least 2 s, in which the quiet partitions are raised.

@@ -161,7 +161,8 @@ class FetchSession final : public SourceSession {
         PrefetchState(partition, position, options_.reads_committed), std::move(on_readable));
     subscription->leader_epoch = position.previous_epoch;
     subscription->state.SetStopsAtMissingOffsets(!options_.skips.allows_offset_gaps());
-    if (read_position.needs_transaction_ends) subscription->state.RequireTransactionEnds();
+    if (read_position.needs_transaction_ends)
+      subscription->state.RequireTransactionEnds(options_.max_punctual_delay_ms);
     subscription->affects_idleness = read_position.affects_idleness;
     subscription->needs_readable_times = read_position.needs_readable_times;
     subscription->state.availability().SetPreviousLeaderEpoch(

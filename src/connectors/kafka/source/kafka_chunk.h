@@ -40,6 +40,7 @@ struct ConsumeOptions {
   bool keeps_details = false;
   // The least time between two fetches from a broker that has no backlog. It turns a trickle into batches.
   std::chrono::milliseconds fetch_interval{100};
+  int64_t max_punctual_delay_ms = 0;  // See GetMaxPunctualDelayMs.
 };
 
 }  // namespace lockstep

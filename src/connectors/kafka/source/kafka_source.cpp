@@ -7,6 +7,7 @@
 #include "connectors/kafka/source/message_decoder.h"
 #include "connectors/kafka/source/partition_listing.h"
 #include "connectors/kafka/source/topic_retention.h"
+#include "connectors/punctual_delay.h"
 
 namespace lockstep {
 namespace {
@@ -33,6 +34,7 @@ class KafkaSource final : public Source, public ExternalSchemaUser {
         layout_(ReadMessageLayout(context.options, context.working_directory)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kAppend)) {
+    consume_options_.max_punctual_delay_ms = GetMaxPunctualDelayMs(watermark_options_);
     for (size_t index = table_->physical_columns.size(); const MetadataColumn& column : table_->metadata_columns) {
       if (std::ranges::count(layout_.value.column_indexes, index++) == 0) ResolveMetadataKey(*table_, column);
     }

@@ -47,7 +47,10 @@ class PrefetchState {
   void AcceptStatusResponse(const FetchedPartition& fetched, TimePoint send_time);
 
   // From now on, a fetch is held until the markers of its transactions are known, whatever the budget.
-  void RequireTransactionEnds() { needs_transaction_ends_ = reads_committed_; }
+  void RequireTransactionEnds(int64_t max_punctual_delay_ms) {
+    needs_transaction_ends_ = reads_committed_;
+    markers_.SetMaxPunctualDelay(max_punctual_delay_ms);
+  }
   bool HasHeldFetches() const { return !held_end_offsets_.empty(); }
   // Whether no fetch within `budget` can reach the markers that the held fetches await.
   bool NeedsMarkerScan(size_t budget) const {

@@ -8,7 +8,7 @@
 namespace lockstep {
 namespace {
 
-constexpr int64_t kMinDelayMs = WatermarkOptions{}.max_append_delay_ms;
+constexpr int64_t kMaxClockLeadMs = 1000;
 // The transaction timeout of Flink's Kafka sink. An older timestamp is not the time at which its record was sent.
 constexpr int64_t kMaxDelayMs = kMillisPerHour;
 
@@ -57,7 +57,7 @@ void TransactionMarkers::RecordEnd(const OpenBatch& batch, int64_t marker_timest
   if (marker_timestamp < 0) return;
   const Int128 delay_ms = Int128{marker_timestamp} - batch.timestamp;
   // The header does not show the delay of the records after one whose producer's clock is fast.
-  if (delay_ms < -kMinDelayMs || (delay_ms > kMinDelayMs && delay_ms <= kMaxDelayMs))
+  if (delay_ms < -kMaxClockLeadMs || (delay_ms > max_punctual_delay_ms_ && delay_ms <= kMaxDelayMs))
     ends_[batch.offset] = marker_timestamp;
 }
 

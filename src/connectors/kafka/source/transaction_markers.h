@@ -20,6 +20,9 @@ using TransactionEnds = absl::btree_map<int64_t, int64_t>;
 // fetches, and from a scan that runs ahead of them and keeps no records. Not thread-safe.
 class TransactionMarkers {
  public:
+  // See GetMaxPunctualDelayMs.
+  void SetMaxPunctualDelay(int64_t delay_ms) { max_punctual_delay_ms_ = delay_ms; }
+
   // Takes each batch of the reader's fetches, in order. `high_watermark` is that of the response, and so exceeds the
   // offset of the batch's marker.
   void AddFetchedBatch(const RecordBatch& batch, int64_t high_watermark);
@@ -57,6 +60,7 @@ class TransactionMarkers {
   // The timestamps of the markers that only the scan has reached, by producer id and offset.
   absl::btree_map<std::pair<int64_t, int64_t>, int64_t> scanned_markers_;
   TransactionEnds ends_;
+  int64_t max_punctual_delay_ms_ = 0;
   int64_t scan_offset_ = 0;
   int64_t broker_time_ms_ = kNoAppendTimestamp;  // The last timestamp below `scan_offset_` that a broker has set.
 };
