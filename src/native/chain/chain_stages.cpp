@@ -118,7 +118,9 @@ class ExpiringStage final : public TimerStage {
     inner_->Advance(watermark, row_budget, output);
     if (!inner_->HasDueWork(watermark)) return timeline_.MarkApplied(entry_number);
     const int64_t fire_time = inner_->GetOutputWatermark(watermark) + 1;
-    if (fire_time > GetInputWatermark()) timeline_.MarkApplied(timeline_.FindOwnFiringEntry(fire_time).value() - 1);
+    // The due work of RewriteResults needs no watermark, so no entry may have fired it.
+    if (fire_time > GetInputWatermark() && fire_time <= watermark)
+      timeline_.MarkApplied(timeline_.FindOwnFiringEntry(fire_time).value() - 1);
   }
 
  private:
