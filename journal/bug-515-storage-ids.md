@@ -16,11 +16,11 @@ and `PartCollector` that a checkpoint refers only to its own.
 | A new job id for each import. | Rejected: a job that continues a sink must fence its ancestor's producers and read their progress. |
 | A separate storage id, new at each import. Stored jobs have none, and use their job id. | Chosen. |
 
-This removed the replacement of foreign overrides, the writing of `-replaced` markers, and the collectors' exceptions for a job that may import again. `delete` now also removes imported parts, table copies, overrides and reconciliations.
+This removed the replacement of foreign overrides, the writing of `-replaced` markers, and the collectors' exceptions for a job that may import again. `delete` now also removes imported parts, table copies and overrides.
 
 An interrupted import is no longer reused by the next one, so it would leak a copy of the state. An admission therefore registers its id, and that of the record it replaces, under `imports/`.
 The leader deletes the unused one after the admission, or at the start of the next term.
 
-**Cost.** A repeated restore copies the state again. Each term lists `imports/` once. A `reconcile --publish` after the savepoint is unknown to a job that is restored into the same store, as it always was in another store.
+**Cost.** A repeated restore copies the state again. Each term lists `imports/` once. The reconciliation log was first moved too, which caused [bug 628](bug-628-reconciliation-log-after-restore.md).
 
 **Tests.** `test_a_late_collection_deletes_nothing_of_a_restored_job` and `test_the_objects_of_an_interrupted_import_are_deleted`.

@@ -1,6 +1,5 @@
 #include "audit/reconciliation_log.h"
 
-#include "checkpoint/storage_id.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
@@ -8,7 +7,7 @@
 namespace lockstep {
 
 ReconciliationLog::ReconciliationLog(ObjectStore& store, const proto::JobRecord& job, int sink_index)
-    : store_(store), key_prefix_(fmt::format("{}{}-", GetReconciliationPrefix(GetStorageId(job)), sink_index)) {
+    : store_(store), key_prefix_(fmt::format("{}{}-", GetReconciliationPrefix(job.job_id()), sink_index)) {
   const std::vector<ObjectInfo> objects = store.List(key_prefix_, "");
   if (objects.empty()) return;
   const std::string& key = objects.back().key;

@@ -96,8 +96,7 @@ void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t n
 void DeleteCheckpoints(ObjectStore& store, const std::string& storage_id) {
   for (const std::string& prefix :
        {GetManifestPrefix(storage_id), GetDefinitionKey(GetManifestPrefix(storage_id)), GetPartPrefix(storage_id),
-        GetSnapshotDirectory(storage_id), GetTrailPrefix(storage_id, kOverrideDestination),
-        GetReconciliationPrefix(storage_id)}) {
+        GetSnapshotDirectory(storage_id), GetTrailPrefix(storage_id, kOverrideDestination)}) {
     for (const ObjectInfo& object : store.List(prefix, "")) store.Delete(object.key);
   }
 }

@@ -22,9 +22,9 @@ constexpr const char* kReplacedSuffix = "-replaced";  // Of an empty object that
 constexpr int kMaxCopyAttemptCount = 8;
 constexpr size_t kCopyBufferBytes = size_t{512} << 20;
 
-// Copies the overrides and reconciliations of `checkpoint` to keys under `storage_id`, and returns the copies.
+// Copies the overrides and reconciliations of `checkpoint` to the keys of `job`, and returns the copies.
 std::vector<proto::Extent> CopyOverrides(ObjectStore& source, const proto::Savepoint& checkpoint,
-                                         ObjectStore& destination, const std::string& storage_id) {
+                                         ObjectStore& destination, const proto::JobRecord& job) {
   std::vector<proto::Extent> copies;
   const auto write_copy = [&](const std::string& key, const std::string& bytes) {
     CreateObject(destination, key, bytes);
@@ -33,17 +33,17 @@ std::vector<proto::Extent> CopyOverrides(ObjectStore& source, const proto::Savep
     extent.set_size(bytes.size());
     extent.set_checksum(ComputeChecksum(bytes));
   };
-  const std::string source_prefix = GetReconciliationPrefix(GetStorageId(checkpoint.record()));
+  const std::string source_prefix = GetReconciliationPrefix(checkpoint.record().job_id());
   for (const ObjectInfo& object : source.List(source_prefix, "")) {
     const std::optional<std::string> bytes = source.Read(object.key);
     if (!bytes) ThrowMissingObject(object.key);
-    write_copy(GetReconciliationPrefix(storage_id) + object.key.substr(source_prefix.size()), *bytes);
+    write_copy(GetReconciliationPrefix(job.job_id()) + object.key.substr(source_prefix.size()), *bytes);
   }
   ScanOverrideSegments(
       source, checkpoint.record(), checkpoint.manifest(),
       [&](const std::string& key_suffix, proto::TrailSegment segment) {
         segment.clear_wall_time_ms();  // So the copy of a staged segment equals that of the published one.
-        write_copy(GetTrailPrefix(storage_id, kOverrideDestination) + key_suffix, EncodeStoredMessage(segment));
+        write_copy(GetTrailPrefix(GetStorageId(job), kOverrideDestination) + key_suffix, EncodeStoredMessage(segment));
       });
   return copies;
 }
@@ -92,7 +92,7 @@ proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name
       const proto::Savepoint original = savepoint;
       copier.CopyParts(manifest);
       CopySnapshots(store, storage_id, destination, storage_id, manifest);
-      const std::vector<proto::Extent> overrides = CopyOverrides(store, original, destination, storage_id);
+      const std::vector<proto::Extent> overrides = CopyOverrides(store, original, destination, record);
       savepoint.mutable_overrides()->Assign(overrides.begin(), overrides.end());
       break;
     } catch (const JobError&) {
@@ -155,13 +155,14 @@ uint64_t VerifySavepoint(ObjectStore& savepoint_store, const proto::Savepoint& s
 }
 
 void ImportSavepoint(ObjectStore& source, const proto::Savepoint& savepoint, ObjectStore& store,
-                     const std::string& storage_id, proto::Manifest& manifest) {
+                     const proto::JobRecord& job, proto::Manifest& manifest) {
+  const std::string& storage_id = GetStorageId(job);
   const std::string& source_storage_id = GetStorageId(savepoint.record());
   LOCKSTEP_CHECK(storage_id != source_storage_id, "the import reuses the storage id {}", storage_id);
   VerifyOverrides(source, savepoint);
   PartCopier(source, store, storage_id, /*buffer_bytes=*/0).CopyParts(manifest);
   CopySnapshots(source, source_storage_id, store, storage_id, manifest);
-  CopyOverrides(source, savepoint, store, storage_id);
+  CopyOverrides(source, savepoint, store, job);
   if (!HasSavepoint(source)) CheckJobIsRecorded(source, savepoint.record());
 }
 

@@ -21,9 +21,9 @@ void RefuseSavepointAsStore(ObjectStore& store);
 uint64_t VerifySavepoint(ObjectStore& savepoint_store, const proto::Savepoint& savepoint);
 
 // Copies the objects of `savepoint` from `source`, which is a savepoint or the store of its job, into `store` under
-// the new `storage_id`. `manifest` is an edit of the savepoint's, and gets the keys of the copies.
+// the new storage id of `job`. `manifest` is an edit of the savepoint's, and gets the keys of the copies.
 void ImportSavepoint(ObjectStore& source, const proto::Savepoint& savepoint, ObjectStore& store,
-                     const std::string& storage_id, proto::Manifest& manifest);
+                     const proto::JobRecord& job, proto::Manifest& manifest);
 
 // Whether an interrupted restore by a release up to 0.4.0 has replaced overrides of the manifest, from which no job may
 // then resume.

@@ -85,8 +85,9 @@ inline std::string GetSinkProgressPrefix(std::string_view job_id, int shard_inde
   return fmt::format("printed/{}-{}/{}-", job_id, shard_index, table_index);
 }
 
-inline std::string GetReconciliationPrefix(std::string_view storage_id) {
-  return fmt::format("reconciliations/{}/", storage_id);
+// The log describes the job's sinks, so like them it outlasts `delete`, and a restored job continues it.
+inline std::string GetReconciliationPrefix(std::string_view job_id) {
+  return fmt::format("reconciliations/{}/", job_id);
 }
 
 inline std::string GetSnapshotDirectory(std::string_view storage_id) {

@@ -201,7 +201,7 @@ Admission AdmitJobOnce(ObjectStore& store, proto::JobRecord record, const proto:
     record.mutable_inherited_trails()->Assign(trails.begin(), trails.end());
     RegisterPendingImport(store, manifest_key, record.storage_id());
     if (!replaced.manifest_key().empty()) RegisterPendingImport(store, manifest_key, GetStorageId(replaced));
-    ImportSavepoint(*source_store, *savepoint, store, record.storage_id(), edit.manifest);
+    ImportSavepoint(*source_store, *savepoint, store, record, edit.manifest);
     manifest_key.replace(0, GetManifestPrefix(GetStorageId(replaced)).size(), GetManifestPrefix(record.storage_id()));
   } else {
     edit = ComputeJobEdit(store, record, manifest, spec, plan);

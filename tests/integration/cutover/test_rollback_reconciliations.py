@@ -1,0 +1,44 @@
+"""A job that is restored into its own store knows the sessions that `reconcile` has published to its sink."""
+
+import pytest
+from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from cutover_jobs import DIFFERENT_STATUS, format_time
+from lockstep_command import run_lockstep
+from reconcile_jobs import read_event_counts, write_session_job
+from server_process import wait_until
+from tumble_jobs import EventTopic
+
+
+def run_until_input(directory, record_count, *options):
+    submit_job(directory, "job.sql", *options)
+    wait_until(lambda: get_status(directory, "job").get("input_events", 0) >= record_count, f"{record_count} records")
+    wait_for_checkpoints(directory, "job", 15)
+    run_lockstep(directory, "stop", "job")
+
+
+def publish_sessions(directory, flink_until_second, expected_status):
+    arguments = ["job.sql", "flink", "--flink-until", format_time(flink_until_second), "--trust-flink-files"]
+    run_lockstep(directory, "reconcile", *arguments, "--publish", expected_status=expected_status)
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["resumed", "restored"])
+def test_a_rollback_publishes_no_reconciled_session_again(is_restored, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([590], k="short")
+    topic.produce_seconds(range(591, 700, 10), k="long")
+    write_session_job(tmp_path, topic.declare_table())
+    with start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        run_until_input(tmp_path, 12)
+        run_lockstep(tmp_path, "savepoint", "create", "savepoint")
+        # The session of the key "long" is pending.
+        publish_sessions(tmp_path, 650, DIFFERENT_STATUS)
+        assert read_event_counts(tmp_path) == [1]
+        for path in tmp_path.glob("sessions/part-*"):
+            path.unlink()  # A consumer archives the file.
+        if is_restored:
+            run_lockstep(tmp_path, "delete", "job")
+        topic.produce_seconds([1200], k="later")
+        run_until_input(tmp_path, 13, *(["--from-savepoint", "savepoint"] if is_restored else []))
+    publish_sessions(tmp_path, 1200, 0)
+    assert read_event_counts(tmp_path) == [11]
