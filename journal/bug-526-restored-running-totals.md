@@ -17,6 +17,6 @@ so the rewrite continues after a crash, and a stop waits for it. A rescale conti
 
 **Limits.** Expired keys are not written, because the runs may have dropped their last value. The move is still refused after the end of the input, and for a reference operator or a serial stage.
 
-**Cost.** One pass over the state, which is also written to runs once more. Another sink that shares the operator gets its current rows again.
+**Cost.** One pass over the state, which is also written to runs once more. The sinks that share the operator must move together ([bug 657](bug-657-move-beside-shared-operator.md)).
 
 **Test.** `test_a_restore_writes_the_whole_tables_to_new_sinks`.

@@ -28,6 +28,7 @@
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
 #include "plan/table_replacement.h"
+#include "plan/updating_results.h"
 #include "types/timestamp_text.h"
 
 namespace lockstep {
@@ -127,11 +128,25 @@ class QueryChanges {
       saved_indexes_[index] != kNewQuery ? CheckStateIsSaved(plan, index, manifest_)
                                          : CheckHistoryIsShared(plan, index, histories_.at(index));
     }
+    CheckRewritesReachOnlyNewSinks(plan);
     RecordStateNames(plan, spec_);
     return report;
   }
 
  private:
+  void CheckRewritesReachOnlyNewSinks(const PhysicalPlan& plan) const {
+    const auto has_new_sink = [&](int index) {
+      const int sink_index = current_.queries(index).sink_index();
+      return IsNewSink(sink_index) || lockstep::IsNewSink(checkpoint_, sink_index);
+    };
+    for (int index = 0; index < current_.queries_size(); ++index) {
+      if (!has_new_sink(index) || !HasUpdatingResult(*plan.logical_plan.queries[index].root)) continue;
+      for (int other_index = 0; other_index < current_.queries_size(); ++other_index) {
+        if (!has_new_sink(other_index)) CheckRewriteIsNotShared(plan, index, other_index, manifest_);
+      }
+    }
+  }
+
   // A query that keeps its state keeps its record, and so its id.
   void AssignQueryRecords() {
     spec_.clear_queries();
@@ -451,6 +466,9 @@ class QueryChanges {
         RefuseRowsBehindMarker(index);
       RecordGapsOfMovedQuery(index);
     } else {
+      // An earlier edit has moved the sink, and no checkpoint has followed.
+      if (lockstep::IsNewSink(checkpoint_, query.sink_index()))
+        CheckUpdatedTableCanMove(plan_, index, GetSavedWatermark(manifest_, saved_indexes_[index]), manifest_);
       CheckUpsertedRowsStayCurrent(plan_.logical_plan.queries[index], GetTable(saved_, query.sink_index()),
                                    GetTable(current_, query.sink_index()), manifest_, has_failed_);
     }
@@ -688,12 +706,26 @@ class QueryChanges {
     return has_gaps;
   }
 
+  bool HasReadInputOfSink(const Identity::Table& saved_sink) const {
+    return std::ranges::any_of(saved_.queries(), [&](const Identity::Query& query) {
+      return query.sink_index() == saved_sink.table_index() &&
+             std::ranges::any_of(saved_progress_, [&](const proto::PartitionProgress& progress) {
+               return progress.row_count() != 0 &&
+                      std::ranges::count(query.source_indexes(), progress.table_index()) != 0;
+             });
+    });
+  }
+
   // Takes the query that it replaces, if any, out of `removed_queries`.
   QueryChange StartQuery(int index, std::vector<const Identity::Query*>& removed_queries) {
     const Query& query = plan_.logical_plan.queries[index];
     const int sink_index = query.sink->table_index;
     CheckUpdatedTableIsComplete(query, manifest_, "a start in a running job",
                                 /*has_predecessor=*/!ListPredecessors(index).empty());
+    const Identity::Table& sink = GetTable(current_, sink_index);
+    if (const Identity::Table* saved_sink = FindSameSink(saved_, sink);
+        saved_sink != nullptr && HasReadInputOfSink(*saved_sink))
+      CheckMessageKeysAreKept(query, *saved_sink, sink);
     CheckPredecessorsAreBounded(index);
     CheckWindowsAreBounded(index);
     const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);

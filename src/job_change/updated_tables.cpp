@@ -77,8 +77,32 @@ void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& mani
 void CheckUpdatedTableCanMove(const PhysicalPlan& plan, int query_index, int64_t saved_watermark,
                               const proto::Manifest& manifest) {
   // The end of the input discards the state.
-  if (saved_watermark != kMaxWatermark && FindRewritingStep(plan, query_index) != nullptr) return;
-  CheckUpdatedTableIsComplete(plan.logical_plan.queries[query_index], manifest, "a change of its destination");
+  const Query& query = plan.logical_plan.queries[query_index];
+  if (saved_watermark == kMaxWatermark || FindRewritingStep(plan, query_index) == nullptr)
+    return CheckUpdatedTableIsComplete(query, manifest, "a change of its destination");
+  // The state has a key's current row, but not its last valid one.
+  if (!HasUpdatingResult(*query.root) || !CanSkipChanges(plan, query_index) || !HasReadInput(query, manifest)) return;
+  throw PlanError(query.location,
+                  "with 'lockstep.skip.failing-results', the new destination of table '{}' would lack each key whose "
+                  "current row fails an expression. Move the sink without that setting. If the job then fails, repair "
+                  "the expression, such as with NULLIF or TRY_CAST, which keeps the state",
+                  query.sink->name);
+}
+
+void CheckRewriteIsNotShared(const PhysicalPlan& plan, int query_index, int other_index,
+                             const proto::Manifest& manifest) {
+  const Query& query = plan.logical_plan.queries[query_index];
+  const OperatorStep* step = FindRewritingStep(plan, query_index);
+  const OperatorStep* other_step = FindRewritingStep(plan, other_index);
+  if (step == nullptr || other_step == nullptr || !HasReadInput(query, manifest) ||
+      GetBaseStateId(step->state_id) != GetBaseStateId(other_step->state_id)) {
+    return;
+  }
+  throw PlanError(
+      query.location,
+      "this query shares its state with that of table '{0}', so the move of table '{1}' would publish every "
+      "row of '{0}' again. Give both tables a new destination in one edit, which keeps the state",
+      plan.logical_plan.queries[other_index].sink->name, query.sink->name);
 }
 
 void RequestResultRewrites(const PhysicalPlan& plan, const proto::Manifest& manifest, RestoredState& state) {
@@ -98,23 +122,28 @@ void RequestResultRewrites(const PhysicalPlan& plan, const proto::Manifest& mani
   }
 }
 
+void CheckMessageKeysAreKept(const Query& query, const TableIdentity& saved, const TableIdentity& current) {
+  const ConnectorTraits traits = GetConnectorTraits(*query.sink);
+  if (!traits.upserts_rows || !traits.is_changelog || !query.NeedsOrderedPublication()) return;
+  // The rows of a key with a window belong to that window, so later windows may have a key of other columns.
+  const bool keeps_key = CanUpsertAcrossWindowStarts(query) || HasSameKeyColumns(*query.sink, saved);
+  const auto locates_messages = [&](const std::string& key) {
+    return key == kKeyFieldsOption ? keeps_key : key.starts_with("key.") || key == "sink.partitioner";
+  };
+  const std::vector<std::string> changes = ListTableChanges(saved, CopyOptions(saved, current, locates_messages));
+  if (changes.empty()) return;
+  throw PlanError(query.location,
+                  "after a change of {}, later messages would not replace the earlier ones of their rows. Keep the "
+                  "earlier PRIMARY KEY and options, or move the sink to a new topic, which keeps the state",
+                  changes.front());
+}
+
 void CheckUpsertedRowsStayCurrent(const Query& query, const TableIdentity& saved, const TableIdentity& current,
                                   const proto::Manifest& manifest, bool has_failed) {
-  const ConnectorTraits traits = GetConnectorTraits(*query.sink);
-  if (!traits.upserts_rows || !query.NeedsOrderedPublication() || !HasReadInput(query, manifest)) return;
-  if (traits.is_changelog) {
-    // The rows of a key with a window belong to that window, so later windows may have a key of other columns.
-    const bool keeps_key = CanUpsertAcrossWindowStarts(query) || HasSameKeyColumns(*query.sink, saved);
-    const auto locates_messages = [&](const std::string& key) {
-      return key == kKeyFieldsOption ? keeps_key : key.starts_with("key.") || key == "sink.partitioner";
-    };
-    if (const auto changes = ListTableChanges(saved, CopyOptions(saved, current, locates_messages)); !changes.empty()) {
-      throw PlanError(query.location,
-                      "after a change of {}, later messages would not replace the earlier ones of their rows. Keep the "
-                      "earlier PRIMARY KEY and options, or move the sink to a new topic, which keeps the state",
-                      changes.front());
-    }
-  }
+  if (!GetConnectorTraits(*query.sink).upserts_rows || !query.NeedsOrderedPublication() ||
+      !HasReadInput(query, manifest))
+    return;
+  CheckMessageKeysAreKept(query, saved, current);
   if (has_failed || !HasUpdatingResult(*query.root)) return;
   // The order of the key's columns means nothing to a database.
   const auto is_harmless = [&](const std::string& key) {

@@ -119,8 +119,7 @@ class PhysicalPlanner {
     }
     shared.node.needs_ordered_output |= node.needs_ordered_output || node.is_skippable;
     shared.node.feeds_state |= feeds_state;
-    shared.node.has_skippable_changes |= plan_.skips_failing_results && IsUpdatingNode(*node.logical) &&
-                                         CanFinalCalcsFail(*plan_.logical_plan.queries[query_index].root);
+    shared.node.has_skippable_changes |= IsUpdatingNode(*node.logical) && CanSkipChanges(plan_, query_index);
     // The last change that is not skipped depends on the order of the input.
     if (const ReplacedNode* producer = shared.node.has_skippable_changes ? FindOrderableProducer(node) : nullptr)
       operators_.at({GetOperatorIdentity(*producer), producer->scan_mode}).node.needs_ordered_output = true;
@@ -495,6 +494,10 @@ std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const 
       std::make_shared<PhysicalPlan>(CreatePhysicalPlan(plan->compiled_plan, plan->connectors, options));
   adapted_plan->replayed_overrides = plan->replayed_overrides;
   return adapted_plan;
+}
+
+bool CanSkipChanges(const PhysicalPlan& plan, int query_index) {
+  return plan.skips_failing_results && CanFinalCalcsFail(*plan.logical_plan.queries[query_index].root);
 }
 
 }  // namespace lockstep

@@ -199,4 +199,7 @@ std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const 
 // The text of `lockstep explain`.
 std::string ExplainPlan(const PhysicalPlan& plan);
 
+// Whether 'lockstep.skip.failing-results' can skip a row of the last operator of the query with `query_index`.
+bool CanSkipChanges(const PhysicalPlan& plan, int query_index);
+
 }  // namespace lockstep
