@@ -43,6 +43,24 @@ SinkIdentity IdentifySink(const proto::JobSpec& spec, const proto::RemovedQuery&
   return {query.sink_location_hash(), {query.destination_ids().begin(), query.destination_ids().end()}};
 }
 
+std::optional<uint64_t> FindWrittenDestination(const proto::JobRecord& job, const proto::JobSpec& spec,
+                                               const proto::PlanIdentity::Table& table) {
+  const std::vector<uint64_t> ids = IdentifySink(spec, table).destination_ids;
+  // A sink that keeps no rows stays unclaimed.
+  if (ids.size() == 1 && ids.front() != kUnclaimedId) return ids.front();
+  const std::optional<uint64_t> claimed_id = FindDestinationId(job, table.table_index());
+  return std::ranges::count(ids, claimed_id) != 0 ? claimed_id : std::nullopt;
+}
+
+void ResolveAmbiguousSinks(const proto::JobRecord& job, proto::Manifest& manifest) {
+  for (const proto::PlanIdentity::Table& table : manifest.identity().tables()) {
+    if (IdentifySink(manifest.spec(), table).destination_ids.size() < 2) continue;
+    if (const std::optional<uint64_t> id = FindWrittenDestination(job, manifest.spec(), table))
+      RecordSinkDestination(table, *id, *manifest.mutable_spec());
+  }
+  if (manifest.has_before_change()) ResolveAmbiguousSinks(job, *manifest.mutable_before_change());
+}
+
 bool IsSameDestination(const SinkIdentity& left, const SinkIdentity& right) {
   const auto common = std::ranges::find_first_of(left.destination_ids, right.destination_ids);
   if (common != left.destination_ids.end() && *common != kUnclaimedId) return true;

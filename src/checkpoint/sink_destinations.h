@@ -52,6 +52,13 @@ void RecordSinkDestination(const proto::PlanIdentity::Table& table, uint64_t des
 SinkIdentity IdentifySink(const proto::JobSpec& spec, const proto::PlanIdentity::Table& table);
 SinkIdentity IdentifySink(const proto::JobSpec& spec, const proto::RemovedQuery& query);
 
+// Returns the destination that the sink `table` has had at the checkpoint with `spec`, if that is known.
+std::optional<uint64_t> FindWrittenDestination(const proto::JobRecord& job, const proto::JobSpec& spec,
+                                               const proto::PlanIdentity::Table& table);
+
+// Gives each sink of a checkpoint of release 0.4.0 whose hash has led to several destinations the one that it claimed.
+void ResolveAmbiguousSinks(const proto::JobRecord& job, proto::Manifest& manifest);
+
 // Only if a server has not answered, or both destinations are unclaimed, do the location hashes decide.
 bool IsSameDestination(const SinkIdentity& left, const SinkIdentity& right);
 

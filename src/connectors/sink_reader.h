@@ -97,6 +97,9 @@ class SinkReader {
   // Whether both have a URL, and those name one destination. A connector overrides it if different URLs can.
   virtual bool HasEquivalentUrl(const SinkReader& other) const { return GetUrl() && GetUrl() == other.GetUrl(); }
 
+  // Throws PlanError if this is a copy of the destination of `other`, with its id. Blocks.
+  virtual void CheckIsNoCopy(const SinkReader& /*other*/) const {}
+
   // Returns the key of an option that had another value for the last published rows, if they show one.
   virtual std::optional<std::string> FindChangedOption() const { return std::nullopt; }
 

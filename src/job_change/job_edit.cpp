@@ -5,6 +5,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/sink_destinations.h"
 #include "checkpoint/stored_plan.h"
 #include "job_change/due_results.h"
 #include "job_change/idle_input_state.h"
@@ -79,6 +80,7 @@ void CheckWindowsAreFinished(const ChangeReport& changes) {
 
 JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
                        proto::JobSpec spec, const PhysicalPlan& submitted_plan, bool assumes_clean_stop) {
+  ResolveAmbiguousSinks(record, manifest);
   PhysicalPlan plan = DefineJob(submitted_plan, manifest, ResolveOpenWindows(record, spec), spec);
   JobEdit edit = ApplyPlan(store, record, std::move(manifest), spec, std::move(plan), assumes_clean_stop);
   if (spec.open_windows() == proto::JobSpec::FINISH) CheckWindowsAreFinished(edit.changes);

@@ -98,10 +98,23 @@ void ResolveNewSinkLocations(const PhysicalPlan& plan, const proto::PlanIdentity
   };
   // A checkpoint of an earlier release also lacks the locations of the kept sinks.
   const bool resolves_all = manifest.spec().sink_locations().empty() && FindDifference(manifest.identity(), current);
+  std::vector<const Table*> claimed_sinks;  // The new ones whose destination has an id.
   for (const Table& table : current.tables()) {
     if (!(resolves_all ? IsWritten(current, table) : is_new_sink(table))) continue;
     const std::optional<uint64_t> id = plan.connectors.sinks.at(table.table_index())->GetReader().ReadDestinationId();
     if (id || is_new_sink(table)) RecordSinkDestination(table, id.value_or(kUnclaimedId), *manifest.mutable_spec());
+    if (id && is_new_sink(table)) claimed_sinks.push_back(&table);
+  }
+  const auto get_reader = [&](const Table& table) -> const SinkReader& {
+    return plan.connectors.sinks.at(table.table_index())->GetReader();
+  };
+  for (const Table* table : claimed_sinks) {
+    for (const Table& other : current.tables()) {
+      if (&other != table && IsWritten(current, other) &&
+          IsSameDestination(IdentifySink(manifest.spec(), *table), IdentifySink(manifest.spec(), other))) {
+        get_reader(*table).CheckIsNoCopy(get_reader(other));
+      }
+    }
   }
 }
 

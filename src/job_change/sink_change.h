@@ -24,7 +24,8 @@ void RecordFileHeaders(const PhysicalPlan& plan, proto::JobSpec& spec);
 std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const proto::PlanIdentity& current,
                                              const proto::Manifest& manifest);
 
-// Adds to the manifest's spec the destination of each sink that the job gains. Blocks.
+// Adds to the manifest's spec the destination of each sink that the job gains. Throws PlanError for a copy of
+// another sink's destination. Blocks.
 void ResolveNewSinkLocations(const PhysicalPlan& plan, const proto::PlanIdentity& current, proto::Manifest& manifest);
 
 // Returns the names of the sinks of `saved` that are moved or removed in `current`.

@@ -30,17 +30,6 @@ void CheckUpdatedKeys(const PhysicalPlan& plan, const std::map<int, ClaimedDesti
   }
 }
 
-// Returns the destination that the sink has had at the manifest's checkpoint, if that is known.
-std::optional<uint64_t> FindWrittenDestination(const proto::JobRecord& job, const proto::Manifest& manifest,
-                                               int table_index) {
-  const std::vector<uint64_t> ids =
-      IdentifySink(manifest.spec(), GetTable(manifest.identity(), table_index)).destination_ids;
-  // A sink that keeps no rows stays unclaimed.
-  if (ids.size() == 1 && ids.front() != kUnclaimedId) return ids.front();
-  const std::optional<uint64_t> claimed_id = FindDestinationId(job, table_index);
-  return std::ranges::count(ids, claimed_id) != 0 ? claimed_id : std::nullopt;
-}
-
 }  // namespace
 
 void SinkClaims::AdoptClaims(const SinkDestinations& destinations) {
@@ -81,7 +70,8 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
                           context_.random(),
                           DecodePublishedUnits(job.published_units(), FindDestinationId(job, table_index))};
     const std::optional<uint64_t> expected_id =
-        claim.is_new ? std::nullopt : FindWrittenDestination(job, *manifest, table_index);
+        claim.is_new ? std::nullopt
+                     : FindWrittenDestination(job, manifest->spec(), GetTable(manifest->identity(), table_index));
     const auto result = std::make_shared<ClaimedDestination>();
     const Task record_result = scope_.Guard([this, table_index, result] {
       destinations_[table_index] = *result;

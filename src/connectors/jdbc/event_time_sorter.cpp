@@ -1,5 +1,7 @@
 #include "connectors/jdbc/event_time_sorter.h"
 
+#include <algorithm>
+
 #include "common/bytes.h"
 #include "connectors/jdbc/copy_format.h"
 #include "formats/record_decoder.h"
@@ -11,12 +13,26 @@ constexpr size_t kSortBytes = size_t{32} << 20;
 constexpr size_t kSortKeySize = 2 * sizeof(uint64_t);
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
+// A value that another column cannot hold must not cost a row its time: no query may read that column.
+std::unique_ptr<Decoder> CreateEventTimeDecoder(const TableDefinition& table) {
+  std::vector<FieldPath> fields;
+  for (const int column_index : CollectColumns(*table.event_time)) fields.push_back({column_index});
+  return CreateCopyFormat(table.physical_columns)->CreateDecoder(fields, {});
+}
+
+RowEvaluator CompileOverDecodedColumns(const ExpressionPtr& event_time) {
+  const std::vector<int> column_indexes = CollectColumns(*event_time);
+  return CompileRowEvaluator(ReplaceColumns(event_time, [&](const Expression& column) {
+    const auto index = std::ranges::find(column_indexes, column.column_index) - column_indexes.begin();
+    return MakeColumnReference(static_cast<int>(index), column.type);
+  }));
+}
+
 }  // namespace
 
 EventTimeSorter::EventTimeSorter(const TableDefinition& table)
-    : decoder_(
-          CreateCopyFormat(table.physical_columns)->CreateDecoder(ListColumnPaths(table.physical_columns.size()), {})),
-      evaluate_(CompileRowEvaluator(table.event_time)),
+    : decoder_(CreateEventTimeDecoder(table)),
+      evaluate_(CompileOverDecodedColumns(table.event_time)),
       sorter_(kSortBytes) {}
 
 void EventTimeSorter::AddLine(std::string_view line) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <set>
 
 #include "common/bytes.h"
 #include "connectors/jdbc/row_writer.h"
@@ -57,6 +58,7 @@ class JdbcPublisher final : public SinkPublisher {
     if (unit.segment_loaders.empty()) return;
     const uint64_t destination_id = RecordCheckpoint(unit.checkpoint_id);
     int part_index = 0;
+    std::optional<bool> allows_concurrency;
     std::vector<std::future<void>> previous_writes;
     const auto finish_previous_writes = [&] {
       for (std::future<void>& write : std::exchange(previous_writes, {})) write.get();
@@ -70,14 +72,19 @@ class JdbcPublisher final : public SinkPublisher {
       // The upserts of a command outside a job have no partition keys.
       const bool is_divisible = unit.has_partition_keys || sink_->key_columns.empty();
       if (is_divisible) parts = SplitIntoParts(std::move(parts), byte_count, unit.has_partition_keys);
-      const std::launch policy = is_divisible && parts.size() > 1 ? std::launch::async : std::launch::deferred;
-      if (!sink_->key_columns.empty()) finish_previous_writes();  // The rows of one key must keep their order.
+      const bool has_keys = !sink_->key_columns.empty();
+      if (!allows_concurrency && parts.size() > 1) allows_concurrency = has_keys || AllowsConcurrentParts();
+      const bool is_concurrent = is_divisible && parts.size() > 1 && allows_concurrency == true;
+      if (has_keys) finish_previous_writes();  // The rows of one key must keep their order.
+      const int first_index = part_index;
       std::vector<std::future<void>> writes;
       writes.reserve(parts.size());
       for (std::string& part : parts) {
-        writes.push_back(std::async(policy, [&, index = part_index++, lines = std::move(part)] {
-          PublishPart(destination_id, unit, index, lines);
-        }));
+        const int earlier_part_count = is_concurrent ? first_index : part_index;
+        const PartPosition position{part_index++, has_keys ? earlier_part_count : 0};
+        writes.push_back(
+            std::async(is_concurrent ? std::launch::async : std::launch::deferred,
+                       [&, position, lines = std::move(part)] { PublishPart(destination_id, unit, position, lines); }));
       }
       finish_previous_writes();
       previous_writes = std::move(writes);
@@ -94,36 +101,51 @@ class JdbcPublisher final : public SinkPublisher {
   std::optional<PublishedUnit> GetLastUnit() const override { return last_unit_; }
 
  private:
-  void PublishPart(uint64_t destination_id, const OutputUnit& unit, int part_index, std::string_view lines) {
+  // A rule can read the rows before its own, which a concurrent transaction would hide.
+  bool AllowsConcurrentParts() const {
+    return MarkerTable(*sink_, options_.stop_token).DescribeSinkTable().accepts_copy;
+  }
+
+  void PublishPart(uint64_t destination_id, const OutputUnit& unit, PartPosition position, std::string_view lines) {
     MarkerTable markers(*sink_, options_.stop_token);
-    const std::optional<PostgresTable> table = markers.BeginPart(options_, destination_id, unit, part_index);
+    const std::optional<PostgresTable> table = markers.BeginPart(options_, destination_id, unit, position);
     if (!table) return;
-    std::string kept_lines;
-    std::vector<std::string_view> skipped_lines;
-    if (!sink_->skipped_rows.IsEmpty()) {
-      ForEachStagedLine(lines, [&](std::string_view line) {
-        sink_->skipped_rows.ContainsRow(line) ? skipped_lines.push_back(line) : kept_lines.append(line).push_back('\n');
-      });
-      lines = kept_lines;
+    RowWriter writer(markers.connection(), *table, sink_->key_columns);
+    if (sink_->skipped_rows.IsEmpty()) {
+      WriteRows(writer, lines);
+    } else {
+      markers.RecordSkippedRows(destination_id, unit.checkpoint_id, WriteUnskippedRows(writer, lines));
     }
-    WriteRows(markers.connection(), *table, lines);
-    markers.RecordSkippedRows(destination_id, unit.checkpoint_id, skipped_lines);
     markers.CheckTablesAreDurable(/*includes_partitions=*/false);
     markers.connection().ExecuteStatement("COMMIT");
   }
 
-  void WriteRows(PostgresConnection& connection, const PostgresTable& table, std::string_view lines) {
-    RowWriter writer(connection, table, sink_->key_columns);
-    try {
-      if (expects_new_keys_ && writer.TryAppendRows(lines)) return;
-      expects_new_keys_ = false;
-      writer.WriteRows(lines);
-    } catch (const JobError& error) {
-      connection.ExecuteStatement("ROLLBACK AND CHAIN");
-      const std::optional<std::string_view> row = writer.FindRejectedRow(lines);
-      if (!row) throw;
-      throw JobError("{} {}", error.what(), sink_->skipped_rows.DescribeRemedy(*row));
-    }
+  // Returns the lines that it has left out. Without a key, the server can reject a row because an equal one precedes
+  // it, and both have one id. So such a row is left out only once the server has rejected it.
+  std::vector<std::string_view> WriteUnskippedRows(RowWriter& writer, std::string_view lines) {
+    std::string kept_lines;
+    std::vector<std::string_view> skipped_lines;
+    std::set<std::string_view> rejected_lines;
+    ForEachStagedLine(lines, [&](std::string_view line) {
+      if (!sink_->skipped_rows.ContainsRow(line)) return kept_lines.append(line).push_back('\n');
+      if (sink_->key_columns.empty() && !rejected_lines.contains(line)) {
+        WriteRows(writer, std::exchange(kept_lines, {}));
+        if (!writer.TryWriteRows(std::string(line) + '\n')) return;
+        rejected_lines.insert(line);
+      }
+      skipped_lines.push_back(line);
+    });
+    WriteRows(writer, kept_lines);
+    return skipped_lines;
+  }
+
+  void WriteRows(RowWriter& writer, std::string_view lines) {
+    if (expects_new_keys_ && writer.TryAppendRows(lines)) return;
+    expects_new_keys_ = false;
+    const std::optional<std::string> rejection = writer.TryWriteRows(lines);
+    if (!rejection) return;
+    const std::optional<std::string_view> row = writer.FindRejectedRow(lines);
+    throw JobError("{}{}", *rejection, row ? ' ' + sink_->skipped_rows.DescribeRemedy(*row) : "");
   }
 
   // Of two copies of a job that have diverged, only the first to record a checkpoint publishes rows. Returns the

@@ -113,6 +113,7 @@ void ReadUrl(OptionReader& options, JdbcOptions& jdbc) {
   for (const auto parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> entry = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     CheckSeparators(options, entry.first, entry.second);
+    if (entry.first == "stringtype") jdbc.has_untyped_strings = absl::EqualsIgnoreCase(entry.second, "unspecified");
     ApplyUrlParameter(options, entry.first, DecodeUrlText(entry.second), jdbc.endpoint);
   }
 }

@@ -16,8 +16,9 @@ struct JdbcOptions {
   std::string table_name;    // In PostgreSQL's syntax.
   std::string description;   // For messages: that name and the declared one.
   Schema columns;
-  std::vector<int> key_columns;  // Of the PRIMARY KEY.
-  bool pushes_filters = true;    // Flink lets the server evaluate conditions.
+  std::vector<int> key_columns;      // Of the PRIMARY KEY.
+  bool pushes_filters = true;        // Flink lets the server evaluate conditions.
+  bool has_untyped_strings = false;  // Flink's string literals get the type of the column that they are compared with.
 };
 
 // `role` is "source" or "sink". Throws PlanError. Performs no I/O.

@@ -49,9 +49,12 @@ class JdbcSinkReader final : public SinkReader {
   void ReadCommitted(const PayloadConsumer& consume) const override {
     RowNormalizer normalizer(options_->columns);
     PostgresConnection connection(options_->endpoint, options_->description);
-    connection.CopyOut(
-        fmt::format("COPY ({}) TO STDOUT", BeginTableRead(connection, *options_).FormatSelect()),
-        [&](std::string_view line) { consume(normalizer.NormalizeRow(line.substr(0, line.size() - 1))); });
+    connection.CopyOut(fmt::format("COPY ({}) TO STDOUT", BeginTableRead(connection, *options_).FormatSelect()),
+                       [&](std::string_view line) {
+                         const std::string_view row = normalizer.NormalizeRow(line.substr(0, line.size() - 1));
+                         // Without a key, the table has those copies of a listed row that the server has accepted.
+                         if (!options_->key_columns.empty() || !options_->skipped_rows.ContainsRow(row)) consume(row);
+                       });
     connection.ExecuteStatement("ROLLBACK");
   }
 
@@ -83,6 +86,15 @@ class JdbcSinkReader final : public SinkReader {
   bool HasEquivalentUrl(const SinkReader& other) const override {
     const auto* other_table = dynamic_cast<const JdbcSinkReader*>(&other);
     return other_table != nullptr && ReadTableIdentity() == other_table->ReadTableIdentity();
+  }
+
+  void CheckIsNoCopy(const SinkReader& other) const override {
+    const auto* original = dynamic_cast<const JdbcSinkReader*>(&other);
+    if (original == nullptr || HasEquivalentUrl(other) || ReadDestinationId() != other.ReadDestinationId()) return;
+    throw PlanError(
+        "{} is in a copy of the database of {}, so the job cannot tell them apart; in the copy, delete the table's "
+        "row from {}",
+        options_->description, original->options_->description, options_->marker_table_name);
   }
 
  private:

@@ -167,6 +167,15 @@ class JdbcSource final : public Source {
   std::string TakeSnapshot() const {
     PostgresConnection connection(options_.endpoint, options_.description);
     const PostgresTable table = BeginTableRead(connection, options_);
+    while (true) {
+      if (std::optional<std::string> descriptor = TryCopyTable(connection, table)) return *std::move(descriptor);
+    }
+  }
+
+  // Returns nothing if the copy has locked a further table, as a view does through a function. The transaction keeps
+  // that lock for the next call. Otherwise it ends the transaction.
+  std::optional<std::string> TryCopyTable(PostgresConnection& connection, const PostgresTable& table) const {
+    const int locked_table_count = CountLockedTables(connection);
     std::string comparisons;
     if (options_.pushes_filters) comparisons = ClassifyComparisons(connection, options_, table, scan_condition_);
     CheckFilters(options_, filters_, comparisons);
@@ -180,9 +189,12 @@ class JdbcSource final : public Source {
       if (line.size() > kMaxRecordSize) {
         throw JobError("a row of {} is larger than the limit of {} MiB", options_.description, kMaxRecordSize >> 20);
       }
+      if (options_.pushes_filters) RecordLineTerminators(line, comparisons);
       sorter ? sorter->AddLine(line) : writer.AppendLine(line);
     });
+    if (CountLockedTables(connection) > locked_table_count) return std::nullopt;
     connection.ExecuteStatement("ROLLBACK");
+    CheckFilters(options_, filters_, comparisons);
     if (sorter) std::move(*sorter).Finish([&](std::string_view line) { writer.AppendLine(line); });
     return std::move(writer).FinishSnapshot(comparisons);
   }

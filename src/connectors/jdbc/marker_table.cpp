@@ -36,7 +36,8 @@ PostgresTable MarkerTable::DescribeSinkTable() {
 void MarkerTable::CheckTablesAreDurable(bool includes_partitions) {
   const std::vector<PostgresRow> tables = connection_.ExecuteStatement(
       "SELECT oid::regclass, relkind FROM pg_class WHERE (relkind = 'f' OR relkind = 'r' AND relpersistence = 'u') "
-      "AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' "
+      "AND oid = ANY (ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() "
+      "AND mode = 'RowExclusiveLock' "
       "UNION ALL SELECT relid FROM pg_partition_tree(nullif($1, '')::regclass)))",
       {includes_partitions ? sink_table_.qualified_name : ""});
   if (tables.empty()) return;
@@ -194,13 +195,28 @@ void MarkerTable::LockUnit(const std::vector<std::string>& unit_key, const std::
   connection_.ExecuteStatement("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", lock_name);
 }
 
+// A failover can lose parts of the unit that is being written. The retry writes them again, and must not find later
+// rows of their keys.
+void MarkerTable::CheckPredecessorsExist(std::vector<std::string> unit_key, int predecessor_count) {
+  if (predecessor_count == 0) return;
+  unit_key.back() = std::to_string(predecessor_count);
+  const std::string part_count = connection_.ExecuteStatement(
+      fmt::format("SELECT count(*) FROM {} WHERE (destination_id, checkpoint_id, shard_index, table_id) = "
+                  "($1, $2, $3, $4) AND part_index < $5",
+                  unit_table_name_),
+      unit_key)[0][0];
+  if (part_count == unit_key.back()) return;
+  throw TransientError("{} has only {} of the {} parts of checkpoint {} that the server had confirmed",
+                       options_.description, part_count, predecessor_count, unit_key[1]);
+}
+
 std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publisher, uint64_t destination_id,
-                                                    const OutputUnit& unit, int part_index) {
+                                                    const OutputUnit& unit, PartPosition position) {
   // A command outside a job publishes new rows under an old checkpoint id.
   const bool is_permanent = !publisher.destination_id;
   const std::vector<std::string> unit_key = {std::to_string(destination_id), std::to_string(unit.checkpoint_id),
                                              std::to_string(publisher.shard_index), std::to_string(options_.table_id),
-                                             std::to_string(part_index)};
+                                             std::to_string(position.index)};
   connection_.ExecuteStatement("BEGIN");
   // This comes first, because DDL that waits for a stale publisher would keep this session from the table's lock.
   LockUnit(unit_key, publisher.confirm_ownership);
@@ -217,7 +233,10 @@ std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publ
     connection_.ExecuteStatement("ROLLBACK");
     return std::nullopt;
   }
-  if (is_new_part) return DescribeSinkTable();
+  if (is_new_part) {
+    CheckPredecessorsExist(unit_key, position.predecessor_count);
+    return DescribeSinkTable();
+  }
   // A commit becomes visible without a synchronous standby if its session ends while it waits. A later write is
   // confirmed only once that standby has both.
   connection_.ExecuteStatement(

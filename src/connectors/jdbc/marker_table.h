@@ -33,13 +33,18 @@ struct MarkerRow {
   PublishedMarker ParseMarker() const;
 };
 
+struct PartPosition {
+  int index = 0;
+  int predecessor_count = 0;  // The parts with a lower index than this can have earlier rows of its keys.
+};
+
 // The two tables that make a sink exactly once (docs/postgresql.md). The marker table has the sink's MarkerRow, which
 // changes by compare-and-swap in one statement, so that a paused process holds no lock on it. The unit table lists
 // the published parts of OutputUnits.
 //
 // Invariants: the rows of a part are visible if and only if the unit table lists it or the MarkerRow covers it. A part
 // counts as published only after a commit that this process has seen confirmed. A session raises the MarkerRow, or
-// writes a part, only after CheckUnitsExist.
+// writes a part, only after CheckUnitsExist. The unit table lists a part only together with its predecessors.
 //
 // Calls block and throw as those of PostgresConnection do. `options` must outlive the object. Not thread-safe.
 class MarkerTable {
@@ -71,9 +76,9 @@ class MarkerTable {
 
   // Begins the transaction for the rows of a part of `unit`, records the part in it, and returns the locked table.
   // Returns nothing, without a transaction, if the part is published. It ends the session of a stale publisher that has
-  // begun the same part.
+  // begun the same part. Throws TransientError if the database lacks a predecessor.
   std::optional<PostgresTable> BeginPart(const PublisherOptions& publisher, uint64_t destination_id,
-                                         const OutputUnit& unit, int part_index);
+                                         const OutputUnit& unit, PartPosition position);
 
   // Lists rows that 'sink.skip.rows' has withheld in a third table, which it creates, in the transaction of their part.
   void RecordSkippedRows(uint64_t destination_id, uint64_t checkpoint_id, const std::vector<std::string_view>& lines);
@@ -82,6 +87,7 @@ class MarkerTable {
  private:
   bool HasTable(const std::string& qualified_name);
   void LockTableCreation();
+  void CheckPredecessorsExist(std::vector<std::string> unit_key, int predecessor_count);
   void LockUnit(const std::vector<std::string>& unit_key, const std::function<void()>& confirm_ownership);
 
   const JdbcSinkOptions& options_;

@@ -25,19 +25,25 @@ constexpr std::chrono::seconds kConnectTimeout = 40s;
 constexpr std::chrono::seconds kFailoverTimeout = 10s;  // If there is another server to try.
 constexpr size_t kMaxMessageSize = 2000;                // The server quotes a rejected value in full.
 constexpr int kMaxFullServerRetryCount = 8;
+constexpr int kMaxConsecutiveTimeoutCount = 3;
 constexpr size_t kCopyMessageSize = 64 << 10;
 
 // A commit must be durable when it returns, and each statement must see the transactions that have committed before it.
 // A reload of the server's configuration does not change a value that the session has set. A wait for a lock is
-// retried, so it must not end with the permanent error of a statement timeout.
+// retried, so it must not end with a statement timeout.
 constexpr char kConfigureSession[] =
     "SELECT set_config('DateStyle', 'ISO', false), set_config('TimeZone', 'UTC', false), "
     "set_config('extra_float_digits', '3', false), set_config('bytea_output', 'hex', false), "
     "set_config('default_transaction_isolation', 'read committed', false), "
     "set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false), "
-    "(SELECT set_config('lock_timeout', ((setting::bigint + 1) / 2)::text, false) FROM pg_settings "
-    "WHERE name = 'statement_timeout' AND current_setting('statement_timeout') <> '0' "
-    "AND current_setting('lock_timeout') = '0')";
+    "(SELECT set_config('lock_timeout', least((whole.setting::bigint + 1) / 2, "
+    "nullif(waiting.setting::bigint, 0))::text, false) FROM pg_settings whole, pg_settings waiting "
+    "WHERE whole.name = 'statement_timeout' AND whole.setting <> '0' AND waiting.name = 'lock_timeout')";
+
+// A server can hide its other sessions and roles.
+constexpr char kTestStatisticsAccess[] =
+    "SELECT has_table_privilege('pg_stat_activity', 'SELECT') AND has_table_privilege('pg_roles', 'SELECT') "
+    "AND has_table_privilege('pg_database', 'SELECT')";
 
 // Whether a quarter of the server's, the user's and the database's connection limit is still free.
 constexpr char kTestFreeConnections[] =
@@ -55,8 +61,6 @@ class FullServerError : public TransientError {
 
 // Appendix A of PostgreSQL's manual lists the codes. An error without one comes from the client library.
 bool IsTransientState(std::string_view sql_state) {
-  // temp_file_limit or statement_timeout would stop the statement again.
-  if (sql_state == "53400" || sql_state == "57014") return false;
   constexpr std::array kPrefixes = {"08", "25006", "25P03", "25P04", "40", "53", "55P03", "57", "58"};
   return sql_state.empty() ||
          std::ranges::any_of(kPrefixes, [&](const char* prefix) { return sql_state.starts_with(prefix); });
@@ -169,7 +173,8 @@ void PostgresConnection::ConnectToServer(const PostgresEndpoint& endpoint, const
   PQsetErrorVerbosity(session, PQERRORS_DEFAULT);
   if (PQsetnonblocking(session, 1) != 0) ThrowSessionError();
   ExecuteStatement(kConfigureSession);
-  session_.may_stay_idle = ExecuteStatement(kTestFreeConnections)[0][0] == "t";
+  session_.may_stay_idle =
+      ExecuteStatement(kTestStatisticsAccess)[0][0] != "t" || ExecuteStatement(kTestFreeConnections)[0][0] == "t";
 }
 
 std::vector<PostgresRow> PostgresConnection::ExecuteStatement(const std::string& statement,
@@ -219,6 +224,8 @@ void PostgresConnection::CopyOut(const std::string& statement,
 
 void PostgresConnection::SendStatement(const std::string& statement, const std::vector<std::string>& parameters) {
   if (PQtransactionStatus(session_.handle.get()) == PQTRANS_ACTIVE) ReceiveResult();  // The end of a failed statement.
+  statement_key_ = subject_ + '\n' + statement;
+  statement_start_time_ = std::chrono::steady_clock::now();
   std::vector<const char*> values(parameters.size());
   std::ranges::transform(parameters, values.begin(), [](const std::string& value) { return value.c_str(); });
   if (PQsendQueryParams(session_.handle.get(), statement.c_str(), static_cast<int>(values.size()), nullptr,
@@ -234,7 +241,10 @@ PostgresConnection::Result PostgresConnection::ReceiveResult() {
   while (true) {
     while (PQisBusy(session_.handle.get()) != 0) ReceiveInput(POLLIN);
     Result result(PQgetResult(session_.handle.get()));
-    if (!result) return last_result;
+    if (!result) {
+      if (last_result) pool_.ResetTimeoutCount(statement_key_);
+      return last_result;
+    }
     const ExecStatusType status = PQresultStatus(result.get());
     if (status == PGRES_COPY_IN || status == PGRES_COPY_OUT) return result;
     if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
@@ -288,6 +298,13 @@ void PostgresConnection::ThrowError(std::string_view sql_state, std::string_view
   absl::RemoveExtraAsciiWhitespace(&text);
   if (sql_state.starts_with("28")) throw AuthenticationError("{}", text);
   if (sql_state == "53300") throw FullServerError("{}", text);
+  if (sql_state == "53400") throw StatementLimitError("{}", text);  // temp_file_limit would stop it again.
+  // The server's timer also runs while it waits for the client, so one timeout does not show a slow statement.
+  if (sql_state == "57014" &&
+      pool_.CountTimeout(statement_key_, statement_start_time_) >= kMaxConsecutiveTimeoutCount) {
+    pool_.ResetTimeoutCount(statement_key_);
+    throw StatementLimitError("{} ({} times in a row)", text, kMaxConsecutiveTimeoutCount);
+  }
   if (IsTransientState(sql_state)) throw TransientError("{}", text);
   throw JobError("{}", text);
 }

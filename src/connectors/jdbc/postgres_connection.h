@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/error.h"
 #include "connectors/jdbc/session_pool.h"
 
 struct pg_result;
@@ -25,6 +26,12 @@ struct PostgresEndpoint {
   std::map<std::string, std::string> parameters;     // By libpq's keyword. They can include a password.
   std::chrono::seconds response_timeout{300};        // 0 disables it.
   std::function<PostgresEndpoint()> reload_secrets;  // See CreateSecretReloader.
+};
+
+// A statement exceeds the server's statement_timeout or temp_file_limit. That says nothing about any of its rows.
+class StatementLimitError : public JobError {
+ public:
+  using JobError::JobError;
 };
 
 // The values of a result row as text. NULL is empty.
@@ -75,6 +82,8 @@ class PostgresConnection {
   SessionPool& pool_;
   SessionPool::Slot slot_;
   PostgresSession session_;
+  std::string statement_key_;  // Of the last statement.
+  std::chrono::steady_clock::time_point statement_start_time_;
 };
 
 }  // namespace lockstep

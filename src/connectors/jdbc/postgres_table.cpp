@@ -57,14 +57,15 @@ std::string FormatReadExpression(const CatalogColumn& column, const DataType& ty
 std::map<std::string, CatalogColumn> ListColumns(PostgresConnection& connection, const std::string& qualified_name) {
   std::map<std::string, CatalogColumn> columns;
   for (const PostgresRow& row : connection.ExecuteStatement(
-           "SELECT attname, quote_ident(attname), format_type(atttypid, atttypmod), coalesce(base.typname, "
-           "own.typname), "
-           "greatest(atttypmod, own.typtypmod), "
+           "SELECT attname, quote_ident(attname), format_type(atttypid, atttypmod), "
+           "CASE typtype WHEN 'e' THEN 'anyenum' ELSE typname END, modifier, "
            "attcollation = 0 OR CASE collname WHEN 'default' THEN (SELECT datcollate FROM pg_database d "
            "WHERE datname = current_database() AND to_jsonb(d) ->> 'datlocprovider' IS DISTINCT FROM 'i') "
            "ELSE collcollate END ~* '^(C|POSIX|C[.]UTF-?8)$', collisdeterministic "
-           "FROM pg_attribute JOIN pg_type own ON own.oid = atttypid "
-           "LEFT JOIN pg_type base ON base.oid = own.typbasetype LEFT JOIN pg_collation c ON c.oid = attcollation "
+           "FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation, LATERAL (WITH RECURSIVE chain AS ("
+           "SELECT typname, typtype, typbasetype, greatest(atttypmod, typtypmod) AS modifier FROM pg_type "
+           "WHERE oid = atttypid UNION ALL SELECT t.typname, t.typtype, t.typbasetype, greatest(modifier, typtypmod) "
+           "FROM chain JOIN pg_type t ON t.oid = chain.typbasetype) SELECT * FROM chain WHERE typtype <> 'd') base "
            "WHERE attrelid = $1::regclass AND attnum > 0",
            {qualified_name})) {
     columns[row[0]] = {row[1], row[2], row[3], std::stoi(row[4]), row[5] == "t", row[6] != "f"};
@@ -136,6 +137,13 @@ PostgresTable BeginTableRead(PostgresConnection& connection, const JdbcOptions& 
   // A view's plan locks the partitions of a joined table only if it needs that table's columns.
   connection.ExecuteStatement(table.FormatSelect() + " LIMIT 0");
   return table;
+}
+
+int CountLockedTables(PostgresConnection& connection) {
+  return std::stoi(connection.ExecuteStatement(
+      "SELECT count(*) FROM pg_class WHERE relkind IN ('r', 'm') AND relpersistence <> 't' "
+      "AND relnamespace <> 'pg_catalog'::regnamespace "
+      "AND oid = ANY (ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid()))")[0][0]);
 }
 
 }  // namespace lockstep

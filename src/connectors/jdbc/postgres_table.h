@@ -16,7 +16,7 @@ struct PostgresTableName {
 struct PostgresColumn {
   std::string name;  // Quoted for SQL.
   std::string type_text;
-  std::string type_name;            // Of the base type, if the column has a domain.
+  std::string type_name;            // Of the base type, if the column has a domain. "anyenum" for an enum.
   std::string read_expression;      // Its text in a COPY is valid for the declared type.
   bool rounds_values = false;       // It has fewer fraction digits than the declared type.
   bool has_binary_order = true;     // It has no collation, or one that orders by code points.
@@ -51,5 +51,9 @@ void LockPostgresTable(PostgresConnection& connection, const PostgresTableName& 
 // Begins a transaction, and locks the table for reading. A COPY must not be the statement that waits for the lock: it
 // would keep its earlier snapshot, in which a truncated or rewritten table has no rows.
 PostgresTable BeginTableRead(PostgresConnection& connection, const JdbcOptions& options);
+
+// Counts the permanent tables that the connection's transaction has locked. A statement that raises the count may have
+// waited for a lock after it had taken its snapshot.
+int CountLockedTables(PostgresConnection& connection);
 
 }  // namespace lockstep

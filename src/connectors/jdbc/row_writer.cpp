@@ -1,5 +1,6 @@
 #include "connectors/jdbc/row_writer.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -29,8 +30,12 @@ RowWriter::RowWriter(PostgresConnection& connection, const PostgresTable& table,
   column_list_ = fmt::format("{}", fmt::join(names, ", "));
   if (key_names.empty()) {
     if (accepts_copy_) return;
-    insert_statement_ =
-        fmt::format("INSERT INTO {0} ({1}) SELECT {1} FROM {2}", table_name_, column_list_, kStagingTable);
+    // The server applies a rule once to a whole statement, and each of Flink's statements has one row.
+    const std::string loop = fmt::format(
+        "DECLARE _lockstep_tid tid; BEGIN FOR _lockstep_tid IN SELECT ctid FROM {2} ORDER BY _lockstep_row_number LOOP "
+        "INSERT INTO {0} ({1}) SELECT {1} FROM {2} WHERE ctid = _lockstep_tid; END LOOP; END",
+        table_name_, column_list_, kStagingTable);
+    insert_statement_ = fmt::format("DO E'{}'", absl::StrReplaceAll(loop, {{"'", "''"}, {"\\", "\\\\"}}));
     return;
   }
   index_check_statement_ = fmt::format("EXPLAIN INSERT INTO {} DEFAULT VALUES ON CONFLICT ({}) DO NOTHING", table_name_,
@@ -45,26 +50,24 @@ RowWriter::RowWriter(PostgresConnection& connection, const PostgresTable& table,
 
 void RowWriter::WriteRows(std::string_view lines) {
   if (insert_statement_.empty()) return CopyRows(table_name_, lines);
-  connection_.ExecuteStatement(fmt::format("CREATE TEMPORARY TABLE {} ON COMMIT DROP AS SELECT {} FROM {} WITH NO DATA",
-                                           kStagingTable, column_list_, table_name_));
+  connection_.ExecuteStatement(fmt::format("CREATE TEMPORARY TABLE {} AS SELECT {} FROM {} WITH NO DATA", kStagingTable,
+                                           column_list_, table_name_));
   connection_.ExecuteStatement(fmt::format(
       "ALTER TABLE {} ADD _lockstep_row_number bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000)", kStagingTable));
   CopyRows(kStagingTable, lines);
   connection_.ExecuteStatement(insert_statement_);
+  connection_.ExecuteStatement(fmt::format("DROP TABLE {}", kStagingTable));
+}
+
+std::optional<std::string> RowWriter::TryWriteRows(std::string_view lines) {
+  return RunInSavepoint([&] { WriteRows(lines); }, /*keeps_rows=*/true);
 }
 
 bool RowWriter::TryAppendRows(std::string_view lines) {
   if (!accepts_copy_) return false;
   // COPY equals an upsert only with a unique index on the key. This fails without one.
   connection_.ExecuteStatement(index_check_statement_);
-  connection_.ExecuteStatement("SAVEPOINT before_append");
-  try {
-    CopyRows(table_name_, lines);
-    return true;
-  } catch (const JobError&) {
-    connection_.ExecuteStatement("ROLLBACK TO before_append");
-    return false;
-  }
+  return !RunInSavepoint([&] { CopyRows(table_name_, lines); }, /*keeps_rows=*/true);
 }
 
 std::optional<std::string_view> RowWriter::FindRejectedRow(std::string_view lines) {
@@ -78,15 +81,22 @@ std::optional<std::string_view> RowWriter::FindRejectedRow(std::string_view line
 }
 
 bool RowWriter::AcceptsRows(std::string_view lines) {
-  bool is_accepted = true;
-  connection_.ExecuteStatement("SAVEPOINT before_test");
+  return !RunInSavepoint([&] { WriteRows(lines); }, /*keeps_rows=*/false);
+}
+
+std::optional<std::string> RowWriter::RunInSavepoint(const std::function<void()>& write, bool keeps_rows) {
+  std::optional<std::string> rejection;
+  connection_.ExecuteStatement("SAVEPOINT before_rows");
   try {
-    WriteRows(lines);
-  } catch (const JobError&) {
-    is_accepted = false;
+    write();
+  } catch (const StatementLimitError&) {
+    throw;
+  } catch (const JobError& error) {
+    rejection = error.what();
   }
-  connection_.ExecuteStatement("ROLLBACK TO before_test");
-  return is_accepted;
+  if (rejection || !keeps_rows) connection_.ExecuteStatement("ROLLBACK TO before_rows");
+  connection_.ExecuteStatement("RELEASE before_rows");
+  return rejection;
 }
 
 void RowWriter::CopyRows(std::string_view table_name, std::string_view lines) {

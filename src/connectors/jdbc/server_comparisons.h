@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "connectors/jdbc/postgres_table.h"
@@ -9,13 +10,16 @@
 // on its copy of the table, which serves all present and later queries, so it fails where the results could differ.
 namespace lockstep {
 
-// Returns one character for each column, which says how the server compares its values. The connection's transaction
+// Returns the characters that say how the server compares each column's values. The connection's transaction
 // must have locked `table`. `scan_condition` selects the rows. Blocks.
 std::string ClassifyComparisons(PostgresConnection& connection, const JdbcOptions& options, const PostgresTable& table,
                                 const std::string& scan_condition);
 
-// Throws JobError if Flink would send one of `filters`, which are over the stored row, to the server, and that could
-// select other rows. `comparisons` is a result of ClassifyComparisons, or empty if that is unknown.
+// Adds to `comparisons`, a result of ClassifyComparisons, which columns of the copy's `line` have a line terminator.
+void RecordLineTerminators(std::string_view line, std::string& comparisons);
+
+// Throws JobError unless each of `filters`, which are over the stored row, is known to stay in Flink or to select the
+// same rows on the server. `comparisons` is a result of ClassifyComparisons, or empty if that is unknown.
 void CheckFilters(const JdbcOptions& options, const std::vector<ExpressionPtr>& filters,
                   const std::string& comparisons);
 

@@ -107,6 +107,18 @@ void SessionPool::CloseExpiredSessions() {
   }
 }
 
+int SessionPool::CountTimeout(const std::string& statement_key, Clock::time_point start_time) {
+  const std::scoped_lock lock(mutex_);
+  TimeoutSeries& series = timeouts_by_statement_[statement_key];
+  if (start_time > series.last_time) series = {series.count + 1, Clock::now()};
+  return series.count;
+}
+
+void SessionPool::ResetTimeoutCount(const std::string& statement_key) {
+  const std::scoped_lock lock(mutex_);
+  timeouts_by_statement_.erase(statement_key);
+}
+
 size_t SessionPool::GetPreferredServer() {
   const std::scoped_lock lock(mutex_);
   return preferred_server_index_;

@@ -45,6 +45,11 @@ class SessionPool {
   // slot, and its successor gets the server's current settings.
   void AddIdleSession(PostgresSession session);
 
+  // Returns how often in a row the statement has timed out. Executions that overlap count once, because one stall ends
+  // them all.
+  int CountTimeout(const std::string& statement_key, std::chrono::steady_clock::time_point start_time);
+  void ResetTimeoutCount(const std::string& statement_key);
+
   // The index of the server in the list that has last accepted a session.
   size_t GetPreferredServer();
   void SetPreferredServer(size_t server_index);
@@ -62,12 +67,18 @@ class SessionPool {
     TimePoint expiry_time;
   };
 
+  struct TimeoutSeries {
+    int count = 0;
+    TimePoint last_time;
+  };
+
   void CloseExpiredSessions();
 
   std::mutex mutex_;  // Guards the other members.
   std::condition_variable slot_released_;
   std::list<SlotHolder> slot_holders_;      // The oldest is the first.
   std::vector<IdleSession> idle_sessions_;  // The most recently used is the last.
+  std::map<std::string, TimeoutSeries> timeouts_by_statement_;
   bool has_expiry_thread_ = false;
   size_t preferred_server_index_ = 0;
 };

@@ -19,6 +19,8 @@ from postgres_server import PASSWORD, PASSWORD_VARIABLE, PostgresServer
 from server_process import LOOPBACK_HOST, wait_until
 
 ROW_TEXT = "text-of-an-invoice"
+KEY_COUNT = 60_000
+PARTS_PER_ROUND = 8
 FILE_SOURCE = {"connector": "filesystem", "path": "charges.csv", "format": "csv"}
 
 
@@ -160,3 +162,66 @@ def test_first_server_without_a_free_connection_is_passed_over(tmp_path, pair):
     write_sequence_job(tmp_path, pair.options, last_id=10)
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1)
     assert pair.replica.count_rows("invoices") == 10
+
+
+def run_failover_proxy(pair):
+    """Acts as the pair's virtual address, and promotes the standby after the first round.
+
+    The client learns of the failover from all its idle sessions but one, which breaks at its next statement.
+    """
+    state = {"port": pair.primary.port, "commit_count": 0}
+    lock = threading.Lock()
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with lock:
+                port = state["port"]
+            has_rows = is_committing = False
+            with contextlib.suppress(ConnectionError), socket.create_connection((LOOPBACK_HOST, port)) as server:
+                peers = {server: self.request, self.request: server}
+                while data := (sender := select.select(list(peers), [], [])[0][0]).recv(1 << 20):
+                    if sender is self.request:
+                        has_rows |= ROW_TEXT.encode() in data
+                        is_committing = has_rows and b"COMMIT\0" in data
+                    elif is_committing and self.count_commit():
+                        self.request.sendall(data)
+                        self.request.recv(1 << 20)
+                        return
+                    elif is_committing:
+                        has_rows = is_committing = False
+                    peers[sender].sendall(data)
+
+        def count_commit(self):
+            with lock:
+                state["commit_count"] += 1
+                if state["commit_count"] != PARTS_PER_ROUND:
+                    return False
+                fail_over(pair)
+                state["port"] = pair.standby.port
+                return True
+
+    return serve_in_background(socketserver.ThreadingTCPServer((LOOPBACK_HOST, 0), Handler))
+
+
+def test_each_key_has_its_last_row_after_a_failover_between_rounds(tmp_path, pair):
+    pair.database.execute_sql(
+        "CREATE TABLE totals (period timestamp, id bigint, charge_count bigint, note text, PRIMARY KEY (period, id))"
+    )
+    lines = (f"{id_},2026-01-01 00:0{minute}:00\n" for minute in range(2) for id_ in range(KEY_COUNT))
+    (tmp_path / "charges.csv").write_text("".join(lines))
+    with run_failover_proxy(pair) as proxy:
+        url = pair.database.get_url(proxy.server_address[1]) + "?sslmode=disable"
+        (tmp_path / "job.sql").write_text(f"""
+            CREATE TABLE charges (id BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+            WITH ('connector' = 'filesystem', 'path' = 'charges.csv', 'format' = 'csv');
+            CREATE TABLE totals (`period` TIMESTAMP(3), id BIGINT, charge_count BIGINT, note STRING,
+              PRIMARY KEY (`period`, id) NOT ENFORCED)
+            WITH ({format_options(pair.database.get_table_options("totals") | {"url": url})});
+            INSERT INTO totals SELECT window_start, id, COUNT(*), REPEAT('{ROW_TEXT}', 10)
+            FROM CUMULATE(TABLE charges, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '2' MINUTE)
+            GROUP BY window_start, window_end, id;""")
+        with RunningJob(tmp_path, "--parallelism", 1, "--checkpoint-interval", "1h") as job:
+            job.wait_for_exit(0)
+    database = pair.replica
+    assert database.execute_sql("SELECT watermark FROM _lockstep_markers") == [str(2**63 - 1)]
+    assert database.execute_sql("SELECT charge_count, count(*) FROM totals GROUP BY 1 ORDER BY 1") == [f"2|{KEY_COUNT}"]

@@ -9,8 +9,9 @@ from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, format_options, get_table_options
 from lockstep_command import FAILED_STATUS, run_lockstep
-from postgres_jobs import write_sequence_job
+from postgres_jobs import write_copy_job, write_sequence_job
 
+FILE_SOURCE = {"connector": "filesystem", "path": "charges.csv", "format": "csv"}
 POISON_KEYS = {"null_character": "glo\0bex", "exceeds_index_entry": random.Random(1).randbytes(4000).hex()}
 
 
@@ -59,3 +60,32 @@ def test_only_the_row_that_violates_a_constraint_is_skipped(tmp_path, database):
     run_lockstep(tmp_path, "verify", "job.sql")
     (record,) = run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout.splitlines()
     assert "the row 37" in record
+
+
+@pytest.mark.parametrize("second_amount", ["5.00", "6.00"], ids=["equal_rows", "control"])
+def test_skipping_a_duplicate_keeps_the_first_row(tmp_path, database, second_amount):
+    database.execute_sql("CREATE TABLE invoices (id integer PRIMARY KEY, amount numeric(8, 2))")
+    (tmp_path / "charges.csv").write_text("".join(f"{id_},5.00\n" for id_ in range(100)) + f"37,{second_amount}\n")
+    options = database.get_table_options("invoices")
+    write_copy_job(tmp_path, FILE_SOURCE, options)
+    error = run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, expected_status=FAILED_STATUS).stderr
+    row_id = re.search(r"add '(\w+)' to the option 'sink.skip.rows'", error)[1]
+    write_copy_job(tmp_path, FILE_SOURCE, options | {"sink.skip.rows": row_id})
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1)
+    run_lockstep(tmp_path, "verify", "job.sql")
+    assert database.execute_sql("SELECT count(*), count(*) FILTER (WHERE id = 37) FROM invoices") == ["100|1"]
+
+
+def test_statement_timeout_names_no_valid_row(tmp_path, database):
+    database.execute_sql(f"""
+        CREATE TABLE invoices (id bigint);
+        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600 * (NEW.id / 3));
+        RETURN NEW; END';
+        CREATE TRIGGER delay_row BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION delay_row();
+        ALTER DATABASE {database.name} SET statement_timeout = '3s'""")
+    write_sequence_job(tmp_path, database.get_table_options("invoices"), last_id=4)
+    error = run_lockstep(
+        tmp_path, "run", "job.sql", "--parallelism", 1, expected_status=FAILED_STATUS, timeout=120
+    ).stderr
+    assert "statement timeout" in error
+    assert "sink.skip.rows" not in error

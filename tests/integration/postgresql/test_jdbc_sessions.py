@@ -115,8 +115,7 @@ def test_statement_timeout_fails_a_slow_scan(tmp_path, database):
     options = database.get_table_options("charges") | {"url": database.get_url() + "?options=-c%20statement_timeout=2s"}
     write_copy_job(tmp_path, options, FILE_SINK, "id BIGINT")
     error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
-    assert "statement timeout" in error
-    assert "will restart" not in error
+    assert "statement timeout (3 times in a row)" in error
 
 
 def test_wait_for_a_lock_outlasts_the_statement_timeout(tmp_path, database):
@@ -146,3 +145,12 @@ def test_integer_over_a_numeric_column_needs_no_function_of_postgresql_13(tmp_pa
     write_copy_job(tmp_path, database.get_table_options("charges"), FILE_SINK, "id INT")
     run_lockstep(tmp_path, "run", "job.sql")
     assert read_committed_rows(tmp_path / "output") == {"invoices": [b"0", b"10", b"100"]}
+
+
+@pytest.mark.parametrize("view", ["pg_stat_activity", "pg_roles", "pg_locks"])
+def test_job_runs_without_access_to_a_system_view(tmp_path, postgres, database, view):
+    database.execute_sql("CREATE TABLE invoices (id bigint)")
+    postgres.execute_as_superuser(f"REVOKE SELECT ON {view} FROM PUBLIC", database.name)
+    write_sequence_job(tmp_path, database.get_table_options("invoices"), last_id=10)
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert database.count_rows("invoices") == 10

@@ -1,5 +1,6 @@
 """The server's answer identifies a sink's destination: equal names in two databases or clusters are two of them."""
 
+import dataclasses
 import json
 
 import pytest
@@ -163,3 +164,17 @@ def test_forked_nodes_do_not_use_the_session_of_the_admission(tmp_path, database
         assert "PostgreSQL table" not in job.stop()
     assert database.count_rows("invoices") == 12
     assert database.count_rows("(SELECT DISTINCT backend_id FROM invoices) sessions") > 1
+
+
+def test_sink_in_a_cloned_database_is_refused_until_its_marker_row_is_deleted(tmp_path, postgres, east):
+    write_job(tmp_path, east=make_sink(east))
+    run_until_more_rows(tmp_path, east)
+    west = dataclasses.replace(east, name=f"{east.name}_west")
+    postgres.execute_as_superuser(f"CREATE DATABASE {west.name} TEMPLATE {east.name} OWNER {east.user_name}")
+    west.execute_sql("TRUNCATE invoices")
+    write_job(tmp_path, east=make_sink(east), west=make_sink(west, "first_id"))
+    result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS, timeout=60)
+    assert "delete the table's row from _lockstep_markers" in result.stderr
+    west.execute_sql("DELETE FROM _lockstep_markers")
+    for _ in range(2):
+        run_until_more_rows(tmp_path, east, west)

@@ -138,3 +138,32 @@ def test_table_with_row_level_security_is_written(tmp_path, database):
     run_lockstep(tmp_path, "run", "job.sql")
     assert database.dump_table("invoices") == ["1", "2", "3"]
     run_lockstep(tmp_path, "verify", "job.sql")
+
+
+LOAD_SQL = "INSERT INTO rates SELECT id, 1 FROM generate_series(1, 100) id"
+VIEWS = {
+    "function": "SELECT * FROM list_rates()",
+    "scalar_function": "SELECT id, get_rate(id) AS amount FROM generate_series(1, 100) id",
+}
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_source_that_waits_for_a_reload_behind_a_function_copies_all_rows(tmp_path, database, view):
+    database.execute_sql(f"""
+        CREATE TABLE rates (id integer, amount integer);
+        CREATE TABLE invoices (LIKE rates);
+        {LOAD_SQL};
+        CREATE FUNCTION list_rates() RETURNS TABLE (id integer, amount integer) LANGUAGE plpgsql STABLE
+        AS 'BEGIN RETURN QUERY SELECT * FROM rates; END';
+        CREATE FUNCTION get_rate(rate_id integer) RETURNS integer LANGUAGE sql STABLE
+        AS 'SELECT amount FROM rates WHERE id = rate_id';
+        CREATE VIEW charges AS {VIEWS[view]}""")
+    options = map(database.get_table_options, ("charges", "invoices"))
+    write_copy_job(tmp_path, *options, "id INT, amount INT")
+    with contextlib.ExitStack() as stack:
+        with database.hold_transaction(f"TRUNCATE rates; {LOAD_SQL}"):
+            job = stack.enter_context(RunningJob(tmp_path))
+            job.wait_until(lambda: database.count_sessions(WAITS_FOR_LOCK), "a wait for the reload")
+        job.wait_for_exit(0)
+    run_lockstep(tmp_path, "verify", "job.sql")
+    assert database.execute_sql("SELECT count(*), count(amount) FROM invoices") == ["100|100"]
