@@ -18,6 +18,7 @@ from event_jobs import (
     format_event,
     list_audit_records,
     read_audit,
+    verify_any_checkpoint,
     verify_job,
     write_event_job,
     write_partitions,
@@ -49,7 +50,7 @@ def test_checkpoints_continue_during_a_burst_into_a_blocked_sink(tmp_path):
             lambda: job.count_checkpoints() > checkpoint_count or len(read_file_rows(tmp_path)) == group_count,
             "another checkpoint",
         )
-    verify_job(tmp_path)
+    verify_any_checkpoint(tmp_path)
     finish_job(tmp_path, "--nodes", 2)
     assert sorted(row["k"] for row in read_file_rows(tmp_path)) == list(range(group_count))
 
@@ -72,7 +73,7 @@ def test_outliers_harm_no_other_record(interval_seconds, jumps, tmp_path):
     write_event_job(tmp_path, other_queries=[blocked])
     with ObservedJob(tmp_path, *SLOW_OPTIONS, "--nodes", 2, stdout=subprocess.PIPE) as job:
         job.wait_for_outlier(1, 0)
-    verify_job(tmp_path)
+    verify_any_checkpoint(tmp_path)
     assert finish_job(tmp_path)["late_rows"] == 0
     assert count_committed_events(tmp_path) == 30000
     assert list_audit_records(tmp_path) == [("outlier", 1, offset) for offset in jumps]

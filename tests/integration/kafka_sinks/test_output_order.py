@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 
 import pytest
 from background_process import RunningJob
+from event_jobs import verify_any_checkpoint
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, create_topic, format_options, get_table_options, write_job
 from lockstep_command import run_lockstep
@@ -168,7 +169,7 @@ def test_window_results_are_in_window_order_through_a_kill_and_a_savepoint(kafka
         job.wait_for_checkpoints(2)
         driver.produce(topic, [make_event(id_, START_MS + 600_000) for id_ in range(ACTIVE_PARTITION_COUNT)])
         job.wait_until(lambda: any(driver.list_end_offsets(output_topic, "read_uncommitted")), "the first rows")
-    run_lockstep(tmp_path, "verify", "job.sql")
+    verify_any_checkpoint(tmp_path)
     run_lockstep(tmp_path, "savepoint", "create", "savepoint")
     with RunningJob(tmp_path, "--nodes", 2, "--from-savepoint", "savepoint", "--store", "new-store") as job:
         wait_for_rows(job, driver, output_topic, 500 * 300)

@@ -2,11 +2,12 @@
 
 import datetime
 import json
+import subprocess
 
 from background_process import RunningJob
 from cluster_client import get_status
 from kafka_jobs import FILE_SINK, format_options, read_file_rows
-from lockstep_command import run_lockstep
+from lockstep_command import BINARY, run_lockstep
 
 START_TIME = datetime.datetime(2024, 1, 1, tzinfo=datetime.UTC)
 YEAR_9999_SECONDS = (datetime.datetime(9999, 1, 1, tzinfo=datetime.UTC) - START_TIME).total_seconds()
@@ -93,6 +94,19 @@ def list_audit_records(directory):
 def verify_job(directory, *options, expected_status=0):
     arguments = ["verify", "job.sql", "--parallelism", 2, *options]
     return run_lockstep(directory, *arguments, expected_status=expected_status).stdout
+
+
+def verify_any_checkpoint(directory):
+    """As verify_job, for a checkpoint that may lie within a sink's first window, so that none of its rows is due.
+
+    Returns whether each sink had a verdict. No row may be wrong or missing in either case.
+    """
+    command = [BINARY, "verify", "job.sql", "--parallelism", "2"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=600)
+    if result.returncode != 0:
+        assert result.returncode == 1 and "\nincomplete: " in result.stdout, result.stdout + result.stderr
+        assert result.stdout.count("cannot decide:") == result.stdout.count("none of them had to be in the sink") > 0
+    return result.returncode == 0
 
 
 class ObservedJob(RunningJob):

@@ -4,10 +4,19 @@ import json
 
 import pytest
 from background_process import RunningJob
-from event_jobs import RESULT_COLUMNS, format_count_query, format_event, verify_job, write_event_job, write_partitions
+from event_jobs import (
+    RESULT_COLUMNS,
+    format_count_query,
+    format_event,
+    verify_any_checkpoint,
+    verify_job,
+    write_event_job,
+    write_partitions,
+)
 from kafka_jobs import FILE_SINK
 from lockstep_command import REFUSED_STATUS, prepare_job, run_lockstep
 from recorded_cases import CASES, get_expected_status
+from server_process import wait_until
 
 DIFFERENT_STATUS = 1
 JOIN_CASES = [case for case in CASES if "join" in case.name and get_expected_status(case) == 0]
@@ -63,13 +72,13 @@ def test_rows_beyond_the_marker_may_be_missing(tmp_path):
     directory = write_long_job(tmp_path / "rolling", sink=FILE_SINK | {"sink.rolling-policy.rollover-interval": "1 h"})
     with RunningJob(directory, "--batch-size", 1, "--checkpoint-interval", "10ms") as job:
         job.wait_until(lambda: any(directory.glob("output/results/_pending/part-*")), "a pending file")
-    verify_job(directory)
+    verify_any_checkpoint(directory)
 
 
 def test_running_job_is_verified(vireo_directory, tmp_path):
     with RunningJob(prepare_job(vireo_directory, tmp_path), "--batch-size", 2, "--nodes", 2) as job:
         job.wait_until(lambda: list(tmp_path.glob("output/exchange_1s/part-*")), "output")
-        assert "verified" in verify_job(tmp_path)
+        wait_until(lambda: verify_any_checkpoint(tmp_path), "a verdict for each sink")
 
 
 @pytest.mark.parametrize("case", JOIN_CASES, ids=lambda case: case.name)
