@@ -119,7 +119,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   if (const TableProgress* progress =
           is_append_order_ ? FindTableProgress(restored_partitions, table_index) : nullptr) {
     last_cut_ = table.last_cut = progress->cut;
-    table.restarts_idleness = progress->is_idle && !progress->propagates_idleness && table.makes_timing_decisions &&
+    table.restarts_idleness = progress->is_idle && !(progress->propagates_idleness && progress->follows_idle_tables) &&
+                              table.makes_timing_decisions &&
                               graph.plan().options.skippable_tables.contains(table_index);
     // The open step must end even if no record follows.
     if (last_cut_.rank != kMinWatermark && last_cut_ != kLastOrderKey) {

@@ -39,8 +39,8 @@ struct TableScanState {
   // Only in append order.
   TableClockRule clock_rule;
   bool has_reported_ambiguous_backlog = false;
-  // The table was already idle when it gained an operator that skips it. Only the start of an idle period can record
-  // kPropagateIdleness, so its partitions become active for one step.
+  // The table was already idle when it gained an operator that skips it, or under release 0.4.0. Only the start of an
+  // idle period can record kPropagateIdleness and kFollowIdleTables, so its partitions become active for one step.
   bool restarts_idleness = false;
   TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
   Duration clocks_time{};
