@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "audit/stored_job.h"
 #include "checkpoint/manifest.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/record_skips.h"
@@ -32,9 +31,8 @@ uint32_t FindStoredScope(const proto::Manifest& manifest, const Query& query) {
 }
 
 std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
-                                              int query_index, uint32_t scope) {
+                                              int query_index, uint32_t scope, bool is_ordered) {
   const uint64_t start_checkpoint_id = manifest.spec().queries().at(query_index).start_checkpoint_id();
-  const bool is_ordered = !IsUnordered(plan, query_index);
   std::map<int, std::string> texts;
   for (const proto::TablePartitions& table : manifest.tables()) {
     const auto source = plan.connectors.sources.find(table.table_index());

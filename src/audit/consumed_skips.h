@@ -13,9 +13,9 @@ namespace lockstep {
 uint32_t FindStoredScope(const proto::Manifest& manifest, const Query& query);
 
 // Returns, by table index, the value of that option under which the query has read its input, where that is not the
-// current one. `scope` is that of the query's positions.
+// current one. `scope` and `is_ordered` are those of the query's positions.
 std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
-                                              int query_index, uint32_t scope);
+                                              int query_index, uint32_t scope, bool is_ordered);
 
 // Returns the connectors of `plan`, with the values `skips` of that option.
 JobConnectors CreateConnectorsWithSkips(const PhysicalPlan& plan, const std::map<int, std::string>& skips);

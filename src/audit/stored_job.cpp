@@ -62,17 +62,24 @@ bool IsUnordered(const PhysicalPlan& plan, int query_index) {
   });
 }
 
+std::map<int64_t, int64_t> FindStartPositions(const proto::JobSpec& spec, int query_index, bool is_ordered) {
+  std::map<int64_t, int64_t> positions;
+  if (query_index >= spec.queries_size()) return positions;
+  const auto cut = std::ranges::find(spec.start_cuts(), spec.queries(query_index).start_checkpoint_id(),
+                                     &proto::StartCut::checkpoint_id);
+  if (cut == spec.start_cuts().end()) return positions;
+  for (const proto::PartitionProgress& progress : cut->positions()) {
+    if (progress.is_ordered() != is_ordered) continue;
+    positions[MakePartitionId(progress.table_index(), progress.partition_index())] = progress.position();
+  }
+  return positions;
+}
+
 std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan& plan, const proto::JobSpec& spec) {
   std::map<int, std::map<int64_t, int64_t>> positions;
   for (int query_index = 0; query_index < spec.queries_size(); ++query_index) {
-    const auto cut = std::ranges::find(spec.start_cuts(), spec.queries(query_index).start_checkpoint_id(),
-                                       &proto::StartCut::checkpoint_id);
-    if (cut == spec.start_cuts().end()) continue;
-    const bool is_ordered = !IsUnordered(plan, query_index);
-    for (const proto::PartitionProgress& progress : cut->positions()) {
-      if (progress.is_ordered() != is_ordered) continue;
-      positions[query_index][MakePartitionId(progress.table_index(), progress.partition_index())] = progress.position();
-    }
+    if (auto starts = FindStartPositions(spec, query_index, !IsUnordered(plan, query_index)); !starts.empty())
+      positions[query_index] = std::move(starts);
   }
   return positions;
 }

@@ -29,6 +29,9 @@ std::vector<const SourceStep*> FindQuerySources(const PhysicalPlan& plan, int qu
 // Stateless queries over unbounded tables have no watermark, and read ahead of the others.
 bool IsUnordered(const PhysicalPlan& plan, int query_index);
 
+// Returns the query's entry of ReferenceOptions::start_positions, for its ordered or its unordered scans.
+std::map<int64_t, int64_t> FindStartPositions(const proto::JobSpec& spec, int query_index, bool is_ordered);
+
 // Returns ReferenceOptions::start_positions for the queries that joined the job with `spec` while it ran.
 std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan& plan, const proto::JobSpec& spec);
 

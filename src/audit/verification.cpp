@@ -15,6 +15,7 @@
 #include "audit/replaced_rows.h"
 #include "audit/replay_input.h"
 #include "audit/replay_range.h"
+#include "audit/unordered_scans.h"
 #include "audit/unpublished_rows.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
@@ -43,15 +44,18 @@ struct ExpectedRows {
   std::vector<bool> is_required;       // For each row: it must be visible.
   std::vector<bool> is_saved;          // For each row: it must be visible or await its publication.
   std::vector<bool> is_required_last;  // For each row, or empty: it must be the last visible one of its key.
-  std::vector<bool> is_skipped;  // For each row of the reference, or empty: the sink withholds it, so `rows` lacks it.
+  std::vector<bool>
+      is_skipped;  // For each row of the current pass, or empty: the sink withholds it, so `rows` lacks it.
   int64_t override_dependent_result_count = 0;
 
-  std::vector<bool> RemoveSkippedFlags(const std::vector<bool>& reference_flags) const {
-    std::vector<bool> flags;
-    for (size_t index = 0; index < reference_flags.size(); ++index) {
-      if (is_skipped.empty() || !is_skipped.at(index)) flags.push_back(reference_flags[index]);
+  void FinishPass(const ReferenceQueryResult& result) {
+    for (size_t index = 0; index < result.is_complete_row.size(); ++index) {
+      if (!is_skipped.empty() && is_skipped.at(index)) continue;
+      is_required.push_back(result.is_complete_row[index]);
+      is_saved.push_back(result.is_saved_row.at(index));
     }
-    return flags;
+    is_skipped.clear();
+    override_dependent_result_count += result.override_dependent_result_count;
   }
 };
 
@@ -417,7 +421,8 @@ std::map<int64_t, int64_t> GetSavedPositions(proto::Manifest manifest, const Rep
   return positions;
 }
 
-// Each pass maps its queries' indexes to their keys in `sinks`.
+// Each pass maps its queries' indexes to their keys in `sinks`. A query that stops at the cut and has unordered
+// scans too is in two passes, since those scans have other positions.
 std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                                             const std::map<int, SinkRows>& sinks,
                                                             const VerificationOptions& options) {
@@ -426,16 +431,20 @@ std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& 
     if (!sink.result.IsCompared()) continue;
     const SinkScope scope = options.GetScope(table_index);
     for (const int query_index : sink.query_indexes) {
-      const bool is_unordered = IsUnordered(plan, query_index);
-      ReplayPass pass{is_unordered, !is_unordered && scope.min_event_time != kMinWatermark,
-                      scope.scan_filters.contains(query_index),
-                      FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
-      pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope);
       const LogicalNode& root = *plan.logical_plan.queries[query_index].root;
-      pass.stops_at_cut = !is_unordered && (HasUpdatingResult(root) || IsDrivenByRecords(root));
-      if (const proto::FormerVersion* version = FindFormerVersion(manifest.spec(), query_index))
-        pass.last_checkpoint_id = version->last_checkpoint_id();
-      passes[pass][query_index] = table_index;
+      const bool stops_at_cut = HasUpdatingResult(root) || IsDrivenByRecords(root);
+      std::set<bool> unordered_flags = {IsUnordered(plan, query_index)};
+      if (stops_at_cut && !SelectScans(plan, query_index, /*is_ordered=*/false).empty()) unordered_flags.insert(true);
+      for (const bool is_unordered : unordered_flags) {
+        ReplayPass pass{is_unordered, !is_unordered && scope.min_event_time != kMinWatermark,
+                        scope.scan_filters.contains(query_index),
+                        FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
+        pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope, !is_unordered);
+        pass.stops_at_cut = !is_unordered && stops_at_cut;
+        if (const proto::FormerVersion* version = FindFormerVersion(manifest.spec(), query_index))
+          pass.last_checkpoint_id = version->last_checkpoint_id();
+        passes[pass][query_index] = table_index;
+      }
     }
   }
   return passes;
@@ -490,11 +499,7 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
         CheckScannedTopics(plan, manifest, options);
         return RunReference(plan.logical_plan, connectors, std::move(options), append_rows);
       });
-  for (const auto& [query_index, query] : result.queries) {
-    expected.at(query_index).is_required = expected.at(query_index).RemoveSkippedFlags(query.is_complete_row);
-    expected.at(query_index).is_saved = expected.at(query_index).RemoveSkippedFlags(query.is_saved_row);
-    expected.at(query_index).override_dependent_result_count = query.override_dependent_result_count;
-  }
+  for (const auto& [query_index, query] : result.queries) expected.at(query_index).FinishPass(query);
 }
 
 ReplacementRule CreateReplacementRule(const Sink& connector, const SinkScope& scope) {
@@ -673,7 +678,6 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     std::map<int, std::optional<int64_t>> min_window_starts;
     ReferenceOptions reference{
         .overrides = pass.is_unordered ? std::vector<WatermarkOverride>() : overrides,
-        .start_positions = FindStartPositions(plan, job.manifest.spec()),
         .thread_count = pass.is_sampled ? CountSampleReaders(options, queries.size()) : options.thread_count};
     reference.decoding_thread_count = options.thread_count / reference.thread_count;
     reference.is_drained = is_published;
@@ -684,6 +688,9 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       expected[query_index].payload_prefix =
           sinks.at(table_index).GetPayloadPrefix(plan.logical_plan.queries[query_index].sink->table_index);
       reference.query_indexes.push_back(query_index);
+      reference.start_positions[query_index] = FindStartPositions(job.manifest.spec(), query_index, !pass.is_unordered);
+      if (pass.is_unordered || pass.stops_at_cut)
+        reference.selected_scans[query_index] = SelectScans(plan, query_index, !pass.is_unordered);
       min_window_starts[query_index] = scope.min_window_start;
       ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
       const Query& query = plan.logical_plan.queries[query_index];

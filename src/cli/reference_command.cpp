@@ -97,7 +97,7 @@ std::vector<ReferencePass> GroupQueriesBySkips(const PhysicalPlan& plan, const p
   std::map<std::map<int, std::string>, std::vector<int>> groups;
   for (const int index : query_indexes) {
     const uint32_t scope = FindStoredScope(manifest, plan.logical_plan.queries[index]);
-    groups[FindEffectiveSkips(plan, manifest, index, scope)].push_back(index);
+    groups[FindEffectiveSkips(plan, manifest, index, scope, !IsUnordered(plan, index))].push_back(index);
   }
   std::vector<ReferencePass> passes;
   passes.reserve(groups.size());

@@ -61,6 +61,12 @@ class QueryRunner final : public RowCollector {
       saved_rows_ = DueRows(options_.saved_watermarks.at(query_index));
     if (options_.saved_positions.contains(query_index)) saved_positions_ = options_.saved_positions.at(query_index);
     if (options_.start_positions.contains(query_index)) start_positions_ = options_.start_positions.at(query_index);
+    if (const auto selected = options_.selected_scans.find(query_index); selected != options_.selected_scans.end()) {
+      for (int index = 0; index < std::ssize(leaves_); ++index)
+        leaves_[index].is_selected = selected->second.contains(index);
+      has_state_ = std::ranges::any_of(selected->second,
+                                       [&](int index) { return !tree_.ListLeavesOfStatefulAncestor(index).empty(); });
+    }
     if (StartsAfterOrderChange()) {
       for (int index = 0; index < std::ssize(leaves_); ++index) tree_.ProcessTick(index, {ClockTick::Kind::kStart});
     }
@@ -95,6 +101,7 @@ class QueryRunner final : public RowCollector {
   }
 
   void ProcessRow(int leaf_index, Row row, const OrderKey& origin, bool has_advanced_watermark) {
+    if (!leaves_[leaf_index].is_selected) return;
     const auto start = start_positions_.find(origin.partition_id);
     if (start != start_positions_.end() && origin.position < start->second) return;
     if (options_.intercept_row)
@@ -154,6 +161,7 @@ class QueryRunner final : public RowCollector {
   struct Leaf {
     int table_index = 0;
     int64_t table_watermark = kMinWatermark;
+    bool is_selected = true;  // See ReferenceOptions::selected_scans.
     bool is_idle = false;
     bool propagates_idleness = false;
     bool follows_idle_tables = false;

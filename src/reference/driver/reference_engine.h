@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,8 @@ struct ReferenceOptions {
   std::map<int, TableInput> inputs;  // By table index. The missing ones are listed as for a new job.
   // By query index and partition id: a query that joined a running job does not get the rows before this position.
   std::map<int, std::map<int64_t, int64_t>> start_positions;
+  // By query index: only these of its scans, which are indexed from left to right, get rows. By default all do.
+  std::map<int, std::set<int>> selected_scans;
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
   // An updating query whose sink has a key outputs only the last row of each key, when its input has ended.

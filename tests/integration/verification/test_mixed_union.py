@@ -1,0 +1,85 @@
+"""`verify` replays each branch of a UNION ALL of a stateful and a stateless query up to its own positions."""
+
+import json
+
+import pytest
+from background_process import RunningJob
+from kafka_driver import Message
+from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows
+from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
+
+pytestmark = pytest.mark.xdist_group("mixed_union")
+DIFFERENT_STATUS = 1
+ROW_COUNT = 50
+BRANCHES = ("stateful", "stateless")
+FIRST_ROWS = "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY {}) r FROM web) WHERE r = 1"
+DEDUPLICATED_ROWS = FIRST_ROWS.format("PROCTIME()")
+JOINED_ROWS = "SELECT a.id FROM web a JOIN web b ON a.id = b.id"
+OTHER_QUERY = f"""CREATE TABLE other_results (id INT) WITH ('connector' = 'blackhole');
+    INSERT INTO other_results {DEDUPLICATED_ROWS.replace("web", "app")};"""
+
+
+@pytest.fixture
+def topics(driver):
+    return {name: create_topic(driver) for name in ("web", "app")}
+
+
+def produce_ids(driver, topics, ids):
+    for topic in topics.values():
+        driver.produce(topic, [Message(json.dumps({"id": id_, "seconds": id_})) for id_ in ids])
+
+
+def write_job(directory, kafka, topics, stateful_rows, stateless_table="app", other_sql="", time_columns=""):
+    tables = (
+        f"CREATE TABLE {name} (id INT {time_columns}) WITH ({format_options(get_table_options(kafka, topic))});"
+        for name, topic in topics.items()
+    )
+    (directory / "job.sql").write_text(f"""{"".join(tables)}
+        CREATE TABLE results (id INT, branch STRING) WITH ({format_options(FILE_SINK)});
+        INSERT INTO results SELECT id, 'stateful' FROM ({stateful_rows})
+        UNION ALL SELECT id, 'stateless' FROM {stateless_table}; {other_sql}""")
+
+
+def assert_verify_requires_branches(directory):
+    files = {path: path.read_text() for path in (directory / "output" / "results").glob("part-*")}
+    assert f"verified: {2 * ROW_COUNT} committed rows" in run_lockstep(directory, "verify", "job.sql").stdout
+    for branch in BRANCHES:
+        for path, text in files.items():
+            path.write_text("".join(line for line in text.splitlines(keepends=True) if branch not in line))
+        output = run_lockstep(directory, "verify", "job.sql", expected_status=DIFFERENT_STATUS).stdout
+        assert f"{ROW_COUNT} of {2 * ROW_COUNT} due rows are missing" in output
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["stopped", "killed"])
+@pytest.mark.parametrize(
+    "job_arguments",
+    [
+        pytest.param((DEDUPLICATED_ROWS,), id="deduplication"),
+        pytest.param((JOINED_ROWS,), id="join"),
+        pytest.param((DEDUPLICATED_ROWS, "web"), id="one_table"),
+        pytest.param((DEDUPLICATED_ROWS, "app", OTHER_QUERY), id="other_stateful_query"),
+    ],
+)
+def test_both_branches_are_required(kafka, driver, tmp_path, topics, job_arguments, is_killed):
+    produce_ids(driver, topics, range(ROW_COUNT))
+    write_job(tmp_path, kafka, topics, *job_arguments)
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: len(read_file_rows(tmp_path)) == 2 * ROW_COUNT, "all rows")
+        if is_killed:
+            job.wait_for_checkpoints(5)
+        else:
+            job.stop()
+    produce_ids(driver, topics, range(ROW_COUNT, 2 * ROW_COUNT))  # The job has not read these.
+    assert_verify_requires_branches(tmp_path)
+
+
+@mark_known_bug(649)
+def test_a_union_with_an_event_time_branch_is_decided(kafka, driver, tmp_path, topics):
+    produce_ids(driver, topics, range(ROW_COUNT))
+    time_columns = ", seconds BIGINT, t AS TO_TIMESTAMP_LTZ(seconds, 0), WATERMARK FOR t AS t"
+    write_job(tmp_path, kafka, topics, FIRST_ROWS.format("t"), time_columns=time_columns)
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: len(read_file_rows(tmp_path)) >= 2 * ROW_COUNT - 1, "the rows before the watermark")
+        job.stop()
+    run_lockstep(tmp_path, "verify", "job.sql")
