@@ -9,6 +9,7 @@
 #include "plan/state_ttl.h"
 #include "plan/updating_results.h"
 #include "sql/planner/calc.h"
+#include "sql/planner/message_key.h"
 
 namespace lockstep {
 namespace {
@@ -127,18 +128,15 @@ std::optional<Value> FindConstantOutput(const Query& query, int column) {
   return CompileRowEvaluator(value)({});
 }
 
-// Whether `query` has a constant in its output `column`, and `other` has another in its sink's column of that name.
+// Whether `query` has a constant in its output `column`, and `other` has another in the same field of the key.
 bool HaveDifferentConstants(const Query& query, const Query& other, int column) {
-  const Field& field = query.sink->physical_columns.at(column);
-  const Schema& other_fields = other.sink->physical_columns;
-  const auto other_field = std::ranges::find(other_fields, field.name, &Field::name);
-  if (other_field == other_fields.end() ||
-      (other_field->type != field.type && !(other_field->type.IsInteger() && field.type.IsInteger()))) {
-    return false;
-  }
+  const std::optional<int> other_column = FindCorrespondingKeyColumn(*query.sink, column, *other.sink);
+  if (!other_column) return false;
+  const DataType& type = query.sink->physical_columns.at(column).type;
+  const DataType& other_type = other.sink->physical_columns.at(*other_column).type;
+  if (other_type != type && !(other_type.IsInteger() && type.IsInteger())) return false;
   const std::optional<Value> value = FindConstantOutput(query, column);
-  const std::optional<Value> other_value =
-      FindConstantOutput(other, static_cast<int>(other_field - other_fields.begin()));
+  const std::optional<Value> other_value = FindConstantOutput(other, *other_column);
   return value && other_value && CompareKeys(*value, *other_value) != 0;
 }
 
@@ -241,6 +239,7 @@ void RefuseSharedUpdatingKeys(
     if (!query.NeedsOrderedPublication() || !HasUpdatingResult(*query.root)) continue;
     for (const Query& other : queries) {
       if (&other == &query || (other.sink != query.sink && !share_destination(*query.sink, *other.sink)) ||
+          HaveDisjointKeyLayouts(*query.sink, *other.sink) ||
           std::ranges::any_of(query.ordered_key_columns,
                               std::bind_front(HaveDifferentConstants, std::cref(query), std::cref(other)))) {
         continue;
