@@ -48,7 +48,7 @@ struct ReplacedNode {
   bool needs_ordered_input = false;
   bool needs_ordered_output = false;
   bool feeds_state = false;            // A stateful node is above it.
-  bool has_skippable_changes = false;  // It updates its rows, and a consumer skips those that fail an expression.
+  bool has_skippable_changes = false;  // It updates its rows, and an expression or a sink can skip some.
   // The rows of an input come from timers, and must wait in CreateReorderingOperator.
   bool needs_reordering = false;
   // The rows of its input come from timers, and pass through CreateWatermarkStamper.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "connectors/skipped_row_ids.h"
 #include "native/consumer_watermark.h"
 #include "native/idle_input_operator.h"
 #include "native/timestamp_truncation.h"
@@ -70,6 +71,11 @@ bool CanFinalCalcsFail(const LogicalNode& root) {
   return calc != nullptr && (CanCalcFail(*calc) || CanFinalCalcsFail(*root.inputs.front()));
 }
 
+bool SkipsRejectedRows(const TableDefinition& sink) {
+  OptionReader options(sink);
+  return !ReadSkippedRowIds(options).empty();
+}
+
 // Plans operators by ascending depth, so that all the aggregates over one stream are known together.
 class PhysicalPlanner {
  public:
@@ -119,7 +125,9 @@ class PhysicalPlanner {
     }
     shared.node.needs_ordered_output |= node.needs_ordered_output || node.is_skippable;
     shared.node.feeds_state |= feeds_state;
-    shared.node.has_skippable_changes |= IsUpdatingNode(*node.logical) && CanSkipChanges(plan_, query_index);
+    shared.node.has_skippable_changes |=
+        IsUpdatingNode(*node.logical) &&
+        (CanSkipChanges(plan_, query_index) || SkipsRejectedRows(*plan_.logical_plan.queries[query_index].sink));
     // The last change that is not skipped depends on the order of the input.
     if (const ReplacedNode* producer = shared.node.has_skippable_changes ? FindOrderableProducer(node) : nullptr)
       operators_.at({GetOperatorIdentity(*producer), producer->scan_mode}).node.needs_ordered_output = true;
