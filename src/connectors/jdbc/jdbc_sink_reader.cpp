@@ -1,6 +1,7 @@
 #include "connectors/jdbc/jdbc_sink_reader.h"
 
 #include "connectors/jdbc/copy_format.h"
+#include "connectors/jdbc/rewrite_detector.h"
 #include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
 #include "formats/record_decoder.h"
@@ -49,12 +50,15 @@ class JdbcSinkReader final : public SinkReader {
   void ReadCommitted(const PayloadConsumer& consume) const override {
     RowNormalizer normalizer(options_->columns);
     PostgresConnection connection(options_->endpoint, options_->description);
-    connection.CopyOut(fmt::format("COPY ({}) TO STDOUT", BeginTableRead(connection, *options_).FormatSelect()),
-                       [&](std::string_view line) {
-                         const std::string_view row = normalizer.NormalizeRow(line.substr(0, line.size() - 1));
-                         // Without a key, the table has those copies of a listed row that the server has accepted.
-                         if (!options_->key_columns.empty() || !options_->skipped_rows.ContainsRow(row)) consume(row);
-                       });
+    const PostgresTable table = BeginTableRead(connection, *options_);
+    RewriteDetector rewrite_detector(connection, table);
+    connection.CopyOut(fmt::format("COPY ({}) TO STDOUT", table.FormatSelect()), [&](std::string_view line) {
+      const std::string_view row = normalizer.NormalizeRow(line.substr(0, line.size() - 1));
+      // Without a key, the table has those copies of a listed row that the server has accepted.
+      if (!options_->key_columns.empty() || !options_->skipped_rows.ContainsRow(row)) consume(row);
+    });
+    if (rewrite_detector.DetectRewrite())
+      throw TransientError("a table behind {} was rewritten during the read; try again", options_->description);
     connection.ExecuteStatement("ROLLBACK");
   }
 

@@ -5,6 +5,7 @@
 #include "connectors/jdbc/copy_format.h"
 #include "connectors/jdbc/event_time_sorter.h"
 #include "connectors/jdbc/jdbc_connector.h"
+#include "connectors/jdbc/rewrite_detector.h"
 #include "connectors/jdbc/server_comparisons.h"
 #include "connectors/table_snapshot.h"
 
@@ -167,36 +168,32 @@ class JdbcSource final : public Source {
   std::string TakeSnapshot() const {
     PostgresConnection connection(options_.endpoint, options_.description);
     const PostgresTable table = BeginTableRead(connection, options_);
-    while (true) {
-      if (std::optional<std::string> descriptor = TryCopyTable(connection, table)) return *std::move(descriptor);
-    }
-  }
-
-  // Returns nothing if the copy has locked a further table, as a view does through a function. The transaction keeps
-  // that lock for the next call. Otherwise it ends the transaction.
-  std::optional<std::string> TryCopyTable(PostgresConnection& connection, const PostgresTable& table) const {
-    const int locked_table_count = CountLockedTables(connection);
-    std::string comparisons;
-    if (options_.pushes_filters) comparisons = ClassifyComparisons(connection, options_, table, scan_condition_);
-    CheckFilters(options_, filters_, comparisons);
-    TableSnapshotWriter writer(*snapshot_store_->GetStore(), snapshot_store_->GetKeyPrefix(),
-                               ComputeLayoutHash(options_.columns));
     const std::string statement =
         fmt::format("COPY ({} WHERE {} {}) TO STDOUT", table.FormatSelect(), scan_condition_, FormatOrderClause(table));
-    std::optional<EventTimeSorter> sorter;
-    if (table_->event_time && table_->event_time->kind != Expression::Kind::kColumn) sorter.emplace(*table_);
-    connection.CopyOut(statement, [&](std::string_view line) {
-      if (line.size() > kMaxRecordSize) {
-        throw JobError("a row of {} is larger than the limit of {} MiB", options_.description, kMaxRecordSize >> 20);
-      }
-      if (options_.pushes_filters) RecordLineTerminators(line, comparisons);
-      sorter ? sorter->AddLine(line) : writer.AppendLine(line);
-    });
-    if (CountLockedTables(connection) > locked_table_count) return std::nullopt;
-    connection.ExecuteStatement("ROLLBACK");
-    CheckFilters(options_, filters_, comparisons);
-    if (sorter) std::move(*sorter).Finish([&](std::string_view line) { writer.AppendLine(line); });
-    return std::move(writer).FinishSnapshot(comparisons);
+    for (RewriteDetector rewrite_detector(connection, table);;) {
+      ComparisonClassifier classifier(options_.columns, table);
+      const auto check_filters = [&] {
+        std::string properties = options_.pushes_filters ? classifier.FormatProperties() : "";
+        CheckFilters(options_, filters_, properties);
+        return properties;
+      };
+      check_filters();  // The columns' types can fail it without a copy.
+      TableSnapshotWriter writer(*snapshot_store_->GetStore(), snapshot_store_->GetKeyPrefix(),
+                                 ComputeLayoutHash(options_.columns));
+      std::optional<EventTimeSorter> sorter;
+      if (table_->event_time && table_->event_time->kind != Expression::Kind::kColumn) sorter.emplace(*table_);
+      connection.CopyOut(statement, [&](std::string_view line) {
+        if (line.size() > kMaxRecordSize) {
+          throw JobError("a row of {} is larger than the limit of {} MiB", options_.description, kMaxRecordSize >> 20);
+        }
+        if (options_.pushes_filters) classifier.AddLine(line);
+        sorter ? sorter->AddLine(line) : writer.AppendLine(line);
+      });
+      if (rewrite_detector.DetectRewrite()) continue;
+      connection.ExecuteStatement("ROLLBACK");
+      if (sorter) std::move(*sorter).Finish([&](std::string_view line) { writer.AppendLine(line); });
+      return std::move(writer).FinishSnapshot(check_filters());
+    }
   }
 
   const TablePtr table_;

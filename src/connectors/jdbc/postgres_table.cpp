@@ -139,11 +139,4 @@ PostgresTable BeginTableRead(PostgresConnection& connection, const JdbcOptions& 
   return table;
 }
 
-int CountLockedTables(PostgresConnection& connection) {
-  return std::stoi(connection.ExecuteStatement(
-      "SELECT count(*) FROM pg_class WHERE relkind IN ('r', 'm') AND relpersistence <> 't' "
-      "AND relnamespace <> 'pg_catalog'::regnamespace "
-      "AND oid = ANY (ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid()))")[0][0]);
-}
-
 }  // namespace lockstep

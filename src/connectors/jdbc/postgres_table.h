@@ -52,8 +52,4 @@ void LockPostgresTable(PostgresConnection& connection, const PostgresTableName& 
 // would keep its earlier snapshot, in which a truncated or rewritten table has no rows.
 PostgresTable BeginTableRead(PostgresConnection& connection, const JdbcOptions& options);
 
-// Counts the permanent tables that the connection's transaction has locked. A statement that raises the count may have
-// waited for a lock after it had taken its snapshot.
-int CountLockedTables(PostgresConnection& connection);
-
 }  // namespace lockstep

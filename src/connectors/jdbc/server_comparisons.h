@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,17 +11,25 @@
 // on its copy of the table, which serves all present and later queries, so it fails where the results could differ.
 namespace lockstep {
 
-// Returns the characters that say how the server compares each column's values. The connection's transaction
-// must have locked `table`. `scan_condition` selects the rows. Blocks.
-std::string ClassifyComparisons(PostgresConnection& connection, const JdbcOptions& options, const PostgresTable& table,
-                                const std::string& scan_condition);
+// Finds the properties of each column's type and values that affect the server's comparisons. Not thread-safe.
+class ComparisonClassifier {
+ public:
+  // `columns` are the declared columns of `table`.
+  ComparisonClassifier(const Schema& columns, const PostgresTable& table);
 
-// Adds to `comparisons`, a result of ClassifyComparisons, which columns of the copy's `line` have a line terminator.
-void RecordLineTerminators(std::string_view line, std::string& comparisons);
+  // `line` is a row of a COPY of PostgresTable::FormatSelect, and ends with its line feed.
+  void AddLine(std::string_view line);
 
-// Throws JobError unless each of `filters`, which are over the stored row, is known to stay in Flink or to select the
-// same rows on the server. `comparisons` is a result of ClassifyComparisons, or empty if that is unknown.
-void CheckFilters(const JdbcOptions& options, const std::vector<ExpressionPtr>& filters,
-                  const std::string& comparisons);
+  // Returns one letter for each property, with a comma after each column.
+  std::string FormatProperties() const;
+
+ private:
+  const Schema columns_;
+  std::vector<std::set<char>> properties_;  // By column.
+};
+
+// Throws JobError if Flink could send a part of `filters`, which are over the stored row, to the server, and that could
+// select other rows. `properties` is a result of FormatProperties, or empty if that is unknown.
+void CheckFilters(const JdbcOptions& options, const std::vector<ExpressionPtr>& filters, const std::string& properties);
 
 }  // namespace lockstep

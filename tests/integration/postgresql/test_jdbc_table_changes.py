@@ -29,6 +29,53 @@ def test_source_that_waits_for_a_rewrite_copies_all_rows(tmp_path, database, rew
     assert len(read_committed_rows(tmp_path / "output").get("invoices", [])) == 100
 
 
+FUNCTION_SCHEMA = """
+CREATE TABLE rates AS SELECT generate_series(1, 100)::bigint AS id;
+CREATE FUNCTION list_rates() RETURNS TABLE (id bigint) LANGUAGE plpgsql STABLE
+AS 'BEGIN RETURN QUERY SELECT rates.id::bigint FROM rates; END';
+CREATE FUNCTION has_rate(bigint) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT $1 IN (SELECT id FROM rates)';
+"""
+FUNCTION_READERS = {
+    "table_function": "CREATE VIEW charges AS SELECT * FROM list_rates()",
+    "scalar_function": "CREATE VIEW charges AS SELECT id FROM generate_series(1, 100) id WHERE has_rate(id)",
+    "policy": """CREATE TABLE charges AS TABLE rates; CREATE POLICY rated ON charges USING (has_rate(id));
+                 ALTER TABLE charges ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY""",
+}
+
+
+@pytest.mark.parametrize(
+    ("reader", "rewrite", "can_list_locks"),
+    [
+        *(("table_function", rewrite, True) for rewrite in REWRITES),
+        ("scalar_function", "reload", True),
+        ("policy", "reload", True),
+        ("table_function", "reload", False),
+    ],
+)
+def test_source_behind_a_function_copies_all_rows(tmp_path, postgres, database, reader, rewrite, can_list_locks):
+    database.execute_sql(FUNCTION_SCHEMA + FUNCTION_READERS[reader])
+    if not can_list_locks:
+        postgres.execute_as_superuser("REVOKE SELECT ON pg_locks FROM PUBLIC", database.name)
+    write_copy_job(tmp_path, database.get_table_options("charges"), FILE_SINK, "id BIGINT")
+    with contextlib.ExitStack() as stack:
+        with database.hold_transaction(REWRITES[rewrite].format("rates")):
+            job = stack.enter_context(RunningJob(tmp_path))
+            job.wait_until(lambda: database.count_sessions(WAITS_FOR_LOCK), "the source to wait")
+        job.wait_for_exit(0)
+    assert len(read_committed_rows(tmp_path / "output").get("invoices", [])) == 100
+
+
+def test_function_that_creates_a_temporary_table_is_called_once(tmp_path, database):
+    database.execute_sql("""
+        CREATE TABLE rates AS SELECT 1.5;
+        CREATE FUNCTION list_rates() RETURNS SETOF numeric LANGUAGE plpgsql
+        AS 'BEGIN CREATE TEMP TABLE copied ON COMMIT DROP AS TABLE rates; RETURN QUERY TABLE copied; END';
+        CREATE VIEW charges AS SELECT * FROM list_rates() amount""")
+    write_copy_job(tmp_path, database.get_table_options("charges"), FILE_SINK, "amount DECIMAL(4, 1)")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_committed_rows(tmp_path / "output") == {"invoices": [b"1.5"]}
+
+
 def test_verify_that_waits_for_a_rewrite_reads_all_rows(tmp_path, database):
     database.execute_sql("CREATE TABLE invoices (id bigint)")
     write_sequence_job(tmp_path, database.get_table_options("invoices"), last_id=100)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "connectors/jdbc/postgres_table.h"
+
+namespace lockstep {
+
+// A function behind a view or a row-level security policy locks its tables only while a statement runs. That statement
+// keeps its earlier snapshot, in which a table that has since been truncated, rewritten or replaced has no rows.
+// All methods block. Not thread-safe.
+class RewriteDetector {
+ public:
+  // `table` is the result of BeginTableRead on `connection`, which must outlive the detector.
+  RewriteDetector(PostgresConnection& connection, const PostgresTable& table);
+
+  // Returns whether the statements since the last call, or else since the construction, may have read such a table. The
+  // transaction then holds its lock, so their repetition reads all its rows.
+  bool DetectRewrite();
+
+ private:
+  std::set<PostgresRow> ListTableVersions(bool needs_lock);
+
+  PostgresConnection& connection_;
+  bool may_call_functions_ = false;
+  bool can_list_locks_ = false;
+  int rewrite_count_ = 0;
+  std::set<PostgresRow> table_versions_;
+};
+
+}  // namespace lockstep
