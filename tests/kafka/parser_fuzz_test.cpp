@@ -129,7 +129,7 @@ TEST_F(ParserFuzzTest, MetadataResponses) {
   WireWriter writer;
   writer.WriteInt32(0).WriteLength(1).WriteInt32(5).WriteString("host").WriteInt32(9092).WriteNull().EndStruct();
   writer.WriteString("cluster").WriteInt32(5).WriteLength(1);
-  writer.WriteInt16(0).WriteString("bid").WriteTopicId({}).WriteInt8(0).WriteLength(2);
+  writer.WriteInt16(0).WriteString("bid").WriteTopicId({1}).WriteInt8(0).WriteLength(2);
   for (const int partition : {1, 0}) {
     writer.WriteInt16(0).WriteInt32(partition).WriteInt32(5).WriteInt32(10 + partition);
     writer.WriteLength(1).WriteInt32(5).WriteLength(1).WriteInt32(5).WriteLength(0).EndStruct();
