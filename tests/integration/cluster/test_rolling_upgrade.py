@@ -55,7 +55,7 @@ class UpgradedCluster:
 
     def verify_upgraded_job(self):
         self.wait_for_rows()
-        assert json.loads(self.run_next_release("status", "--json"))["cluster_version"] == 4
+        assert json.loads(self.run_next_release("status", "--json"))["cluster_version"] == 5
         self.run_next_release("stop", "job")
         self.run_next_release("verify", "job.sql")
 
