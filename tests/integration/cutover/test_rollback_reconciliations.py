@@ -1,18 +1,19 @@
 """A job that is restored into its own store knows the sessions that `reconcile` has published to its sink."""
 
 import pytest
-from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from cluster_client import start_node, submit_job, wait_for_nodes
 from cutover_jobs import DIFFERENT_STATUS, format_time
+from live_edit_jobs import wait_while_running
 from lockstep_command import run_lockstep
 from reconcile_jobs import read_event_counts, write_session_job
-from server_process import wait_until
-from tumble_jobs import EventTopic
+from tumble_jobs import START_MS, EventTopic
 
 
-def run_until_input(directory, record_count, *options):
+def run_until_watermark(directory, last_second, *options):
+    """Stops the job at the watermark of its last record, whose event time is `last_second`."""
     submit_job(directory, "job.sql", *options)
-    wait_until(lambda: get_status(directory, "job").get("input_events", 0) >= record_count, f"{record_count} records")
-    wait_for_checkpoints(directory, "job", 15)
+    watermark = START_MS + 1000 * (last_second - 1)
+    wait_while_running(directory, lambda status: status["queries"][0].get("watermark") == watermark, "the watermark")
     run_lockstep(directory, "stop", "job")
 
 
@@ -29,7 +30,7 @@ def test_a_rollback_publishes_no_reconciled_session_again(is_restored, kafka, dr
     write_session_job(tmp_path, topic.declare_table())
     with start_node(tmp_path):
         wait_for_nodes(tmp_path, 1)
-        run_until_input(tmp_path, 12)
+        run_until_watermark(tmp_path, 691)
         run_lockstep(tmp_path, "savepoint", "create", "savepoint")
         # The session of the key "long" is pending.
         publish_sessions(tmp_path, 650, DIFFERENT_STATUS)
@@ -39,6 +40,6 @@ def test_a_rollback_publishes_no_reconciled_session_again(is_restored, kafka, dr
         if is_restored:
             run_lockstep(tmp_path, "delete", "job")
         topic.produce_seconds([1200], k="later")
-        run_until_input(tmp_path, 13, *(["--from-savepoint", "savepoint"] if is_restored else []))
+        run_until_watermark(tmp_path, 1200, *(["--from-savepoint", "savepoint"] if is_restored else []))
     publish_sessions(tmp_path, 1200, 0)
     assert read_event_counts(tmp_path) == [11]

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from background_process import RunningJob
+from event_jobs import ObservedJob, read_audit
 from kafka_driver import Message
 from kafka_jobs import BOUNDED
 from known_bugs import mark_known_bug
@@ -137,6 +138,10 @@ def test_a_deduplication_over_a_late_table_needs_a_horizon(topic, tmp_path):
     assert read_totals(tmp_path, "added") == {40: 10}
 
 
+def count_read_records(directory, table_name):
+    return sum(totals["read"] for totals in read_audit(directory, "--json") if totals["table"] == table_name)
+
+
 @pytest.mark.parametrize(
     ("old_seconds", "has_malformed_record"),
     [([], False), ([5], False), pytest.param([5], True, marks=mark_known_bug(538))],
@@ -165,7 +170,11 @@ def test_a_switch_to_a_late_table_with_positions_keeps_each_window_whole(
         tmp_path, trusted_sql if has_malformed_record else format_job("events"), "totals", 0, "--allow-changes"
     )
     topic.produce_seconds(old_seconds)
-    run_until_window(tmp_path, format_job("events"), "totals", 0)
+    (tmp_path / "job.sql").write_text(format_job("events"))
+    with ObservedJob(tmp_path) as job:
+        job.wait_until(lambda: count_read_records(tmp_path, "events_copy") == len(old_seconds), "the stragglers")
+        job.wait_for_checkpoints(2)
+        job.stop()
     run_until_window(tmp_path, format_job("events_copy"), "totals", 0, "--allow-changes", "--open-windows", "finish")
     topic.produce_seconds(range(27, 70))
     run_until_window(tmp_path, format_job("events_copy"), "totals", 40)
