@@ -2,7 +2,14 @@
 
 import pytest
 from background_process import RunningJob
-from event_jobs import count_committed_events, format_count_query, verify_job, write_event_job, write_partitions
+from event_jobs import (
+    count_committed_events,
+    format_count_query,
+    verify_job,
+    wait_until_verified,
+    write_event_job,
+    write_partitions,
+)
 from kafka_jobs import FILE_SINK, read_file_rows, run_job, write_job
 from known_bugs import mark_known_bug
 from lockstep_command import CONNECTOR_CASES_DIRECTORY, REFUSED_STATUS, prepare_job, read_committed_rows
@@ -69,6 +76,8 @@ def test_unbounded_table_is_verified_after_a_kill_and_rescaling(tmp_path, order)
         expected_count = count_committed_events(tmp_path) + 1
         with RunningJob(tmp_path, "--nodes", node_count) as job:
             job.wait_until(lambda count=expected_count: count_committed_events(tmp_path) >= count, "another window")
+            if node_count == 2:
+                wait_until_verified(tmp_path)
     verify_job(tmp_path)
 
 

@@ -1,7 +1,7 @@
 """`submit --allow-changes` edits a running job. The simulator and the life-cycle fuzzer add faults."""
 
 import pytest
-from event_jobs import verify_job
+from event_jobs import wait_until_verified
 from live_edit_jobs import start_job, submit_edit, submit_sql, wait_for_window
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals
 
@@ -26,7 +26,7 @@ def test_queries_are_added_and_removed_while_the_others_keep_their_rows(topic, t
         assert "'kept' is unchanged" in report and "'added' is added" in report
         topic.produce_seconds(range(15, 35))
         wait_for_window(tmp_path, "added", 20)
-        verify_job(tmp_path)
+        wait_until_verified(tmp_path)
         assert "'added' is removed" in submit_edit(tmp_path, sql)
         assert "would repeat rows" in submit_edit(tmp_path, edited_sql, expected_status=2)
         topic.produce_seconds(range(35, 55))

@@ -7,7 +7,7 @@ import signal
 import pytest
 from adoption_jobs import VIEWS, preview_edit
 from cluster_client import get_status
-from event_jobs import read_audit, verify_job
+from event_jobs import read_audit, verify_job, wait_until_verified
 from hoisting_jobs import WINDOWS
 from kafka_jobs import FILE_SINK, create_topic, format_options
 from known_bugs import mark_known_bug
@@ -54,7 +54,7 @@ def test_a_switch_survives_the_loss_of_the_leader_and_both_versions_are_verified
             tmp_path, lambda status: status["queries"][-1].get("watermark") == START_MS + 13_000, "metrics"
         )
         assert "7 s of event time remain" in run_lockstep(tmp_path, "status").stdout
-        verify_job(tmp_path)
+        wait_until_verified(tmp_path)
         os.kill(cluster.find_node_process_id(get_status(tmp_path)["nodes"][0]["id"]), signal.SIGKILL)
         topic.produce_seconds(range(15, 45))
         wait_for_window(tmp_path, "totals", 30)

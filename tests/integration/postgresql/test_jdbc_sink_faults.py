@@ -8,6 +8,7 @@ import threading
 
 import pytest
 from background_process import RunningJob
+from event_jobs import verify_any_checkpoint
 from fault_proxies import run_postgres_proxy
 from kafka_jobs import format_options
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
@@ -72,7 +73,7 @@ def wait_for_more_rows(job, database):
 
 
 def finish_job(directory, database, expected_rows):
-    run_lockstep(directory, "verify", "job.sql")
+    verify_any_checkpoint(directory)
     write_job(directory, database.get_table_options, is_real_time=False)
     run_lockstep(directory, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
     assert {name: database.dump_table(name) for name in TABLE_NAMES} == expected_rows

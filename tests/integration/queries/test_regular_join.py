@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 from background_process import RunningJob
+from event_jobs import wait_until_verified
 from kafka_driver import Message
 from kafka_jobs import create_topic, format_options, get_table_options
 from lockstep_command import REFUSED_STATUS, run_lockstep
@@ -63,6 +64,8 @@ def test_each_pair_appears_once_through_kills_and_rescaling(kafka, driver, tmp_p
                 if is_killed:
                     os.kill(job.list_child_ids()[0], signal.SIGKILL)
                 job.wait_until(lambda: len(read_rows()) >= len(list_expected_rows()), "all pairs")
+            if node_count == 2:
+                wait_until_verified(tmp_path)  # No row is due in a checkpoint at which the join has work left.
     assert read_rows() == list_expected_rows()
     run_lockstep(tmp_path, "verify", "job.sql")
 

@@ -8,6 +8,7 @@ from background_process import RunningJob
 from cluster_client import get_status
 from kafka_jobs import FILE_SINK, format_options, read_file_rows
 from lockstep_command import BINARY, run_lockstep
+from server_process import wait_until
 
 START_TIME = datetime.datetime(2024, 1, 1, tzinfo=datetime.UTC)
 YEAR_9999_SECONDS = (datetime.datetime(9999, 1, 1, tzinfo=datetime.UTC) - START_TIME).total_seconds()
@@ -107,6 +108,11 @@ def verify_any_checkpoint(directory):
         assert result.returncode == 1 and "\nincomplete: " in result.stdout, result.stdout + result.stderr
         assert result.stdout.count("cannot decide:") == result.stdout.count("none of them had to be in the sink") > 0
     return result.returncode == 0
+
+
+def wait_until_verified(directory):
+    """Verifies a running job until each sink has a verdict. Any other result than a sink without due rows fails."""
+    wait_until(lambda: verify_any_checkpoint(directory), "a verdict for each sink")
 
 
 class ObservedJob(RunningJob):

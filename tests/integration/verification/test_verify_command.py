@@ -10,13 +10,13 @@ from event_jobs import (
     format_event,
     verify_any_checkpoint,
     verify_job,
+    wait_until_verified,
     write_event_job,
     write_partitions,
 )
 from kafka_jobs import FILE_SINK
 from lockstep_command import REFUSED_STATUS, prepare_job, run_lockstep
 from recorded_cases import CASES, get_expected_status
-from server_process import wait_until
 
 DIFFERENT_STATUS = 1
 JOIN_CASES = [case for case in CASES if "join" in case.name and get_expected_status(case) == 0]
@@ -78,7 +78,7 @@ def test_rows_beyond_the_marker_may_be_missing(tmp_path):
 def test_running_job_is_verified(vireo_directory, tmp_path):
     with RunningJob(prepare_job(vireo_directory, tmp_path), "--batch-size", 2, "--nodes", 2) as job:
         job.wait_until(lambda: list(tmp_path.glob("output/exchange_1s/part-*")), "output")
-        wait_until(lambda: verify_any_checkpoint(tmp_path), "a verdict for each sink")
+        wait_until_verified(tmp_path)
 
 
 @pytest.mark.parametrize("case", JOIN_CASES, ids=lambda case: case.name)

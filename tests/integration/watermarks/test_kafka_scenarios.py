@@ -21,6 +21,7 @@ from event_jobs import (
     list_audit_records,
     read_audit,
     verify_job,
+    wait_until_verified,
     write_event_job,
     write_partitions,
 )
@@ -90,7 +91,7 @@ def test_empty_partition_is_named_and_times_out(order, partition_count, node_cou
         assert count_committed_events(tmp_path) == 0
     with ObservedJob(write_event_job(tmp_path, topic.options | IDLE), "--nodes", node_count) as job:
         job.wait_for_committed_events(20 * (partition_count - 1))
-        verify_job(tmp_path)
+        wait_until_verified(tmp_path)
 
 
 @pytest.mark.parametrize("node_count", [1, 2])
@@ -103,7 +104,7 @@ def test_idle_partition_lets_rows_of_its_own_watermark_pass(node_count, kafka, d
         write_event_job(tmp_path, topic.options | IDLE), "--batch-size", 100, "--nodes", node_count
     ) as job:
         job.wait_for_committed_events(topic.event_count - 2)
-        verify_job(tmp_path)
+        wait_until_verified(tmp_path)
 
 
 def test_blocked_sink_makes_no_partition_idle(kafka, driver, tmp_path):
