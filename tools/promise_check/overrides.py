@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from .input_timeline import MAX_CONFIRMATION_AGE_MS, TICK_INTERVAL_MS, find_idle_period, get_max_idle_time
 from .record import InputPartition, Override, RunRecord
+from .workload import WORKLOADS
 
 MAX_PUNCTUAL_DELAY_MS = 800  # A record that becomes readable so long after its timestamp causes no override.
 # A record was unreadable for at most so much longer than the recorder knows: a sample interval and a timely response.
@@ -24,7 +25,7 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
                 yield f"the partition did not pause before {override}"
             elif get_step_time(override) > get_max_idle_time(partition, override.offset) + TICK_INTERVAL_MS:
                 yield f"the pause ended before the step of {override}"
-        elif override.kind == "pass_table":
+        elif override.kind == "pass_table" and len(WORKLOADS[run.settings.workload].table_names) > 1:
             yield from check_table_pass(run, override)
         elif override.kind != "follow_idle_tables" or not run.settings.idle_timeout_ms:
             yield f"the input gives no cause for {override}"

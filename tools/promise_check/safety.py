@@ -12,7 +12,7 @@ from .input_timeline import (
     InputTimeline,
 )
 from .record import Row, RunRecord, SinkRecord, parse_due_time
-from .workload import WORKLOADS
+from .workload import ADDED_SINK, WORKLOADS
 
 MAX_PRODUCER_LAG_MS = 5000
 MAX_LOG_ENTRY_COUNT = 48
@@ -182,7 +182,9 @@ def check_after_checkpoint(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
 
 
 def get_final_watermark(sink: SinkRecord, run: RunRecord) -> int:
-    """A sink that an edit has removed must be complete up to its last checkpoint."""
+    """A sink that an edit has removed must be complete up to its last checkpoint. Edits remove only added sinks."""
+    if not sink.name.startswith(ADDED_SINK):
+        return run.settings.final_watermark
     for (_, earlier), (_, later) in itertools.pairwise(run.get_saves()):
         if sink.name in earlier.min_window_starts.keys() - later.min_window_starts:
             return earlier.watermark - WORKLOADS[run.settings.workload].added_query_delay_ms

@@ -300,6 +300,8 @@ def test_table_is_passed_only_while_it_is_quiet(delayed_tick, outage, is_allowed
     if outage:
         run.partitions[outage[0]].outages = [Outage(*outage[1:], 0, 0)]
     run.overrides.append(Override(0, 21, "pass_table", {"tick": 101}, delayed_step={"tick": delayed_tick}))
+    assert list(check_overrides(run)), "a job with one table has no cause for a pass"
+    run.settings.workload = "billing"
     assert (list(check_overrides(run)) == []) == is_allowed
 
 
