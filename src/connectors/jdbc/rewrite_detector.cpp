@@ -32,7 +32,9 @@ bool RewriteDetector::DetectRewrite() {
 // A table with this transaction's AccessExclusiveLock is left out: a function may create or truncate it at each call.
 std::set<PostgresRow> RewriteDetector::ListTableVersions(bool needs_lock) {
   const std::vector<PostgresRow> rows = connection_.ExecuteStatement(fmt::format(
-      "SELECT oid, relfilenode, relnamespace, relname FROM pg_class WHERE relkind IN ('r', 'p', 'm', 'v') AND "
+      "SELECT oid, relfilenode, relnamespace, relname, "
+      "ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = pg_class.oid ORDER BY 1) FROM pg_class WHERE relkind "
+      "IN ('r', 'p', 'm', 'v') AND "
       "relpersistence <> 't' {}",
       needs_lock ? "AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation "
                    "HAVING bool_and(mode <> 'AccessExclusiveLock'))"

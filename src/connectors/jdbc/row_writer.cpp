@@ -30,8 +30,15 @@ RowWriter::RowWriter(PostgresConnection& connection, const PostgresTable& table,
   column_list_ = fmt::format("{}", fmt::join(names, ", "));
   if (key_names.empty()) {
     if (accepts_copy_) return;
+    // A view can pass its rows on to any relation's rule.
+    if (connection.ExecuteStatement("SELECT 1 FROM pg_catalog.pg_rewrite WHERE ev_type = '3' LIMIT 1").empty()) {
+      insert_statement_ = fmt::format("INSERT INTO {0} ({1}) SELECT {1} FROM {2} ORDER BY _lockstep_row_number",
+                                      table_name_, column_list_, kStagingTable);
+      return;
+    }
     // The server applies a rule once to a whole statement, and each of Flink's statements has one row.
     const std::string loop = fmt::format(
+        "#variable_conflict use_column\n"
         "DECLARE _lockstep_tid tid; BEGIN FOR _lockstep_tid IN SELECT ctid FROM {2} ORDER BY _lockstep_row_number LOOP "
         "INSERT INTO {0} ({1}) SELECT {1} FROM {2} WHERE ctid = _lockstep_tid; END LOOP; END",
         table_name_, column_list_, kStagingTable);
