@@ -550,15 +550,21 @@ class QueryChanges {
     }
   }
 
+  // Returns how many new queries of the sink with `sink_index` read the table.
+  int64_t CountNewReaders(int sink_index, int table_index) const {
+    int64_t reader_count = 0;
+    for (int index = 0; index < current_.queries_size(); ++index) {
+      const Identity::Query& query = current_.queries(index);
+      reader_count += saved_indexes_[index] == kNewQuery && query.sink_index() == sink_index &&
+                      std::ranges::count(query.source_indexes(), table_index) != 0;
+    }
+    return reader_count;
+  }
+
   // Whether this edit removes as many readers of the table from the destination of the query with `index` as it adds.
   bool ReplacesReaders(int index, int table_index) const {
     const int sink_index = current_.queries(index).sink_index();
-    int64_t added_count = 0;
-    for (int other = 0; other < current_.queries_size(); ++other) {
-      const Identity::Query& query = current_.queries(other);
-      added_count += saved_indexes_[other] == kNewQuery && query.sink_index() == sink_index &&
-                     std::ranges::count(query.source_indexes(), table_index) != 0;
-    }
+    const int64_t added_count = CountNewReaders(sink_index, table_index);
     const auto reads_table = [&](const proto::RemovedQuery& removed) {
       return HasDestinationOf(sink_index, removed) &&
              std::ranges::count(removed.tables(), table_index, &proto::TablePositions::table_index) != 0;
@@ -572,7 +578,7 @@ class QueryChanges {
     const Query& query = plan_.logical_plan.queries[index];
     if (!EmitsRowsAtOnce(*query.root)) return;
     for (const proto::TablePositions& start : ListQueryPositions(manifest_, current_, current_.queries(index))) {
-      if (ReplacesReaders(index, start.table_index())) continue;
+      const bool replaces_readers = ReplacesReaders(index, start.table_index());
       for (int removed_index = 0; removed_index < spec_.removed_queries_size(); ++removed_index) {
         const proto::RemovedQuery& removed = spec_.removed_queries(removed_index);
         if (!HasDestinationOf(query.sink->table_index, removed)) continue;
@@ -580,6 +586,9 @@ class QueryChanges {
         const bool replaces = !removed.is_stateful() && removed_index >= checkpoint_.spec().removed_queries_size();
         for (const proto::TablePositions& end : removed.tables()) {
           if (end.table_index() == start.table_index()) continue;
+          // The rows of a table that has lost its readers may now come from any other table.
+          const bool has_lost_readers = replaces && CountNewReaders(query.sink->table_index, end.table_index()) == 0;
+          if (replaces_readers && !has_lost_readers) continue;
           CheckPositionsContinue(query, *plan_.logical_plan.tables[start.table_index()], start, end, replaces);
         }
       }

@@ -150,8 +150,8 @@ class BoundaryHandover {
     return partitions;
   }
 
-  // Likewise by index of each table that reads those topics, and has the predecessor's event time. If none has it, the
-  // table of the same name decides, or else all do.
+  // Likewise by index of each table that reads those topics. For each topic, the tables with the predecessor's event
+  // time decide, or else the table of the same name, or else all.
   std::map<int, std::vector<PartitionInfo>> ListUnreadPartitionsByTable(int earlier_index) const {
     std::map<int, std::vector<PartitionInfo>> tables;
     for (const auto& [table_index, source] : plan_.connectors.sources) {
@@ -160,18 +160,24 @@ class BoundaryHandover {
       if (!partitions.empty()) tables[table_index] = std::move(partitions);
     }
     const Identity::Table& earlier = GetTable(predecessor_.identity(), earlier_index);
-    const auto has_same_event_time = [&](const auto& entry) {
-      return GetTable(identity_, entry.first).source_layout().event_time_fingerprint() ==
-             earlier.source_layout().event_time_fingerprint();
+    const auto compute_rank = [&](int table_index) {
+      const Identity::Table& table = GetTable(identity_, table_index);
+      if (table.source_layout().event_time_fingerprint() == earlier.source_layout().event_time_fingerprint()) return 2;
+      return table.name() == earlier.name() ? 1 : 0;
     };
-    const auto has_same_name = [&](const auto& entry) {
-      return GetTable(identity_, entry.first).name() == earlier.name();
-    };
-    if (std::ranges::any_of(tables, has_same_event_time)) {
-      std::erase_if(tables, std::not_fn(has_same_event_time));
-    } else if (std::ranges::any_of(tables, has_same_name)) {
-      std::erase_if(tables, std::not_fn(has_same_name));
+    std::map<std::string, int> max_ranks;  // By GetTopicKey.
+    for (const auto& [table_index, partitions] : tables) {
+      for (const PartitionInfo& partition : partitions) {
+        int& max_rank = max_ranks[GetTopicKey(partition)];
+        max_rank = std::max(max_rank, compute_rank(table_index));
+      }
     }
+    for (auto& [table_index, partitions] : tables) {
+      const int rank = compute_rank(table_index);
+      std::erase_if(partitions,
+                    [&](const PartitionInfo& partition) { return rank < max_ranks.at(GetTopicKey(partition)); });
+    }
+    std::erase_if(tables, [](const auto& entry) { return entry.second.empty(); });
     return tables;
   }
 

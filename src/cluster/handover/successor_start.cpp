@@ -63,11 +63,13 @@ void InheritPositions(const proto::Manifest& predecessor, const PhysicalPlan& pl
     for (const PartitionInfo& partition : partitions) {
       const auto conflict = input.conflicting_table_names.find(GetTopicKey(partition));
       if (conflict == input.conflicting_table_names.end()) continue;
-      throw PlanError(table.location,
-                      "table '{}' could continue the predecessor's table '{}' or '{}', which have ended at different "
-                      "offsets. Give each query the sink name that it had there and a table of its own, or give this "
-                      "table the name of the one that it continues",
-                      table.name, conflict->second.first, conflict->second.second);
+      throw PlanError(
+          table.location,
+          "table '{}' could continue the predecessor's table '{}' or '{}', which have ended at different "
+          "offsets. Give each query the sink name that it had there and a table of its own, or give this "
+          "table the name of the one that it continues. Tables that share a sink need their earlier names, and "
+          "two OPTIONS hints on one table count as one name",
+          table.name, conflict->second.first, conflict->second.second);
     }
     SetPartitions(manifest, table_index, partitions);
   }
