@@ -17,4 +17,4 @@ a record back or bounds a pass. Beside one slow clock, a restart therefore waits
 
 ## Test
 
-`test_one_fast_clock_of_three_expires_no_state[True]` in `test_wrong_node_clock.py`.
+`test_one_fast_clock_of_three_expires_no_state[True-45]` in `test_wrong_node_clock.py`.

@@ -11,6 +11,7 @@ Found by the second tester of the fixes of timing and starts. It is the rest of 
 **Cost.** Removing such a branch looks the same as merging it into another, so it too is refused while the positions differ.
 
 **Open.** Two INSERT statements that exchange their tables or are merged pass as edits of expressions, and a table that keeps a reader is not compared. The positions do not show which records a
-filter has taken from which table. No fix of these forms was tried, for lack of time.
+filter has taken from which table. The tester also saw a successor lose rows by merging such a union into one query.
+No fix of these forms was tried, for lack of time.
 
 **Test.** `tests/integration/job_changes/test_moved_union_branch.py`; `exchanged_tables` is expected to fail.

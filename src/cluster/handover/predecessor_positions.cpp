@@ -14,6 +14,8 @@ namespace {
 
 using Identity = proto::PlanIdentity;
 
+constexpr const char* kChangedHintSuffix = " /*+ OPTIONS */";
+
 // A table of the predecessor that the successor's table may continue.
 struct Candidate {
   const Identity::Table* table = nullptr;
@@ -49,7 +51,7 @@ std::set<std::string> ListTablesWithChangedHints(const LogicalPlan& earlier_plan
 // one hint's new end can be another's earlier end.
 std::string GetMatchName(const TableDefinition& table, const std::set<std::string>& changed_hint_tables) {
   return !table.hint_suffix.empty() && changed_hint_tables.contains(table.declared_name)
-             ? table.declared_name + " /*+ OPTIONS */"
+             ? table.declared_name + kChangedHintSuffix
              : table.name;
 }
 
@@ -84,7 +86,10 @@ void PreferCandidates(Candidates& candidates, const auto& condition) {
 // the same one.
 Candidates SelectCandidates(const Candidates& candidates, const Reader& table, const Siblings& siblings_by_sink) {
   const auto select_by_table = [&](Candidates selected) {
-    PreferCandidates(selected, [&](const Candidate* other) { return other->name == table.name; });
+    // A changed hint may as well continue the table without a hint.
+    PreferCandidates(selected, [&](const Candidate* other) {
+      return other->name == table.name || other->name + kChangedHintSuffix == table.name;
+    });
     PreferCandidates(selected,
                      [&](const Candidate* other) { return other->table->location_hash() == table.location_hash; });
     return selected;

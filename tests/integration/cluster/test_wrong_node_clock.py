@@ -66,14 +66,17 @@ def test_node_with_a_wrong_clock_keeps_the_audit_trail(kafka, driver, tmp_path):
     assert count_listed_late_records(tmp_path) == late_count
 
 
-@pytest.mark.parametrize("stops_node", [False, True])
-def test_one_fast_clock_of_three_expires_no_state(stops_node, kafka, driver, tmp_path):
+@pytest.mark.parametrize(
+    ("stops_node", "future_minutes"),
+    [(False, 45), (True, 45), pytest.param(True, 20, marks=mark_known_bug(664, is_deterministic=False))],
+)
+def test_one_fast_clock_of_three_expires_no_state(stops_node, future_minutes, kafka, driver, tmp_path):
     """A timestamp in the future is replaced by the present, which the fast node must not take from its own clock."""
     partition_count = 6
     topic = create_topic(driver, partition_count)
     write_deduplication_job(tmp_path, get_table_options(kafka, topic), "10 min")
     messages = make_messages(range(partition_count), partition_count)
-    future_ms = round((time.time() + 0.75 * HOUR_SECONDS) * 1000)
+    future_ms = round((time.time() + 60 * future_minutes) * 1000)
     future_messages = [Message(message.value, message.partition, timestamp=future_ms) for message in messages]
     with start_node(tmp_path), start_node(tmp_path) as node, start_node_with_clock_offset(tmp_path, HOUR_SECONDS // 2):
         wait_for_nodes(tmp_path, 3)
