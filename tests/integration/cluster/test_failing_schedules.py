@@ -19,3 +19,8 @@ def test_cluster_version_waits_for_a_rejoining_node():
 @mark_known_bug(476, is_deterministic=False)
 def test_output_keeps_its_order_when_all_clocks_are_seconds_behind():
     run_schedule(3, "--clock-error-ms=-5000", "tests/simulation/stateless_copy")
+
+
+@mark_known_bug(671, is_deterministic=False)
+def test_an_idle_partition_loses_no_punctual_record():
+    run_schedule(7703086, "--kind=timing")

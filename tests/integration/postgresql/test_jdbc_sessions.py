@@ -116,6 +116,7 @@ def test_statement_timeout_fails_a_slow_scan(tmp_path, database):
     write_copy_job(tmp_path, options, FILE_SINK, "id BIGINT")
     error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
     assert "statement timeout (3 times in a row)" in error
+    assert error.count("will restart") == 2
 
 
 def test_wait_for_a_lock_outlasts_the_statement_timeout(tmp_path, database):
