@@ -1,6 +1,6 @@
-# Three tests that failed now and then
+# Tests that failed now and then
 
-Each had failed once. One cause was in the product and two were in the tests.
+Each had failed at least once. The first cause was in the product, and the others were in the tests.
 
 ## A third file in a rolled partition
 
@@ -41,3 +41,16 @@ job failed there, as it must in a topic that is not compacted.
 
 Those records now have unique keys, so the only gap is the intended one. The passing runs had therefore only had a gap at the start
 of the log. The new case `inner_compaction` covers a gap inside it.
+
+## A client certificate that was never presented
+
+`test_refused_client_certificate_is_loaded_again` stopped a job, replaced its certificate, resumed it on the same node, and waited for the broker's refusal, which once never came.
+
+My first guess was TLS 1.3, in which a reset can overtake the broker's alert. But the log had no failure at all. With a delay of 0 to 1 s before the resume, 33 of 120 runs had no
+refusal, all but one at 0.6 or 0.8 s. The job had delivered its row: the stopped attempt's last requests had returned their connections to the node's pool, which was still alive, so
+the new attempt needed no handshake. That is right for the product. The test now resumes the job on a new node, with the same assertions.
+
+## Ports in the ephemeral range
+
+The test servers took ports up to 32,000, which is below Linux's default range for client sockets. On a machine whose range began at 16,384, a server failed to start in 5 of 11 runs
+of a part of the suite. `find_free_port` now reads the range.

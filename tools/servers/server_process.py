@@ -31,8 +31,9 @@ def open_port_lock_file() -> int:
 
 def find_free_port() -> int:
     """Returns a port below the ephemeral range, so that no client socket takes it while its server restarts."""
+    first_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        port = random.SystemRandom().randrange(12000, 32000)
+        port = random.SystemRandom().randrange(12000, first_ephemeral_port)
         with socket.socket() as probe:
             try:
                 fcntl.lockf(open_port_lock_file(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)

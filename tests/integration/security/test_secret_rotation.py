@@ -77,12 +77,14 @@ def test_refused_client_certificate_is_loaded_again(kafka, driver, tmp_path):
     certificate_path.write_bytes((kafka.directory / "client.pem").read_bytes())
     key_store = {"properties.ssl.keystore.location": certificate_path}
     write_job(tmp_path, *(get_secure_options(kafka, name, "SSL") | key_store for name in topics))
-    with start_cluster(tmp_path, 1) as cluster:
+    with start_cluster(tmp_path, 1):
         submit_job(tmp_path, "job.sql")
         driver.produce(topics[0], make_messages([0]))
         wait_while_running(tmp_path, lambda: consume_ids(driver, topics[1]), "the first row")
         run_lockstep(tmp_path, "stop", "job")
-        create_certificate(tmp_path, "client")
+    create_certificate(tmp_path, "client")
+    # Only a handshake can be refused, and the first node could reuse the connections of the stopped attempt.
+    with start_cluster(tmp_path, 1) as cluster:
         submit_job(tmp_path, "job.sql", "--trust-store")
         driver.produce(topics[0], make_messages([1]))
         wait_while_running(tmp_path, lambda: "client certificate" in cluster.read_log(), "the refusal")
