@@ -72,7 +72,7 @@ def measure_job(binary: Path, root_directory: Path, sql: str, arguments: argpars
     with tempfile.TemporaryDirectory(dir=root_directory) as directory:
         Path(directory, "job.sql").write_text(sql)
         options = [f"--nodes={arguments.nodes}", f"--parallelism={arguments.parallelism}", "--report=report.json"]
-        for command in (["run", "job.sql", *options], ["verify", "job.sql"]):
+        for command in (["run", "job.sql", *options], ["verify", "job.sql", "--trust-overrides"]):
             result = subprocess.run([binary, *command], cwd=directory, check=False, capture_output=True, text=True)
             if result.returncode != 0:
                 raise RuntimeError(f"{command} exited with {result.returncode}: {result.stdout}{result.stderr}")

@@ -24,8 +24,12 @@ out: the broker or a NULL column can replace it with the time of publishing.
 So `verify` counts the late records that met a watermark above the one that their partition's records allow, which only an override can cause. That is an upper bound:
 a record may be late by its own partition too. A second replay without overrides was rejected. It doubles the time, and its watermark stops for good at the first idle partition.
 
-The verdict stays `verified`, because the contract covers the input with its overrides, and every live job with an idle timeout would otherwise stay `incomplete` for good.
-`--strict` leaves such a sink undecided. `test_verify_counts_the_late_records_that_depend_on_an_idle_override` covers both orders.
+At first the verdict stayed `verified`, because the contract covers the input with its overrides, and only `--strict` left such a sink undecided. That default passed
+a job that had lost rows to a wrong override, so the bug was opened again. Bug 510 has since replaced the upper bound by the second replay.
+
+**The default.** Such a sink is now undecided, and `--trust-overrides` accepts the records after a review. The cost is that a job whose idle timeout has made a record late
+gets `incomplete` and status 1 for every range with that record, until its operator passes the option. `test_a_row_that_is_lost_to_an_idle_override_is_not_verified` fails with
+the earlier default, and `test_verify_counts_the_late_records_that_depend_on_an_idle_override` covers both orders. The tests' `verify_job` passes the option, and so checks what it did before.
 
 **Rows of `reconcile`.** `verify` omitted a published row by its value alone. It now takes the key and headers from the staged messages in the earlier entries of the reconciliation log
 (`test_verify_compares_the_key_of_a_published_row` in `tests/integration/cutover/test_handover_verdicts.py`, which fails with 6cdd2df).

@@ -610,7 +610,7 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, 
     if (options.trusts_overrides || sink.result.CountOverrideDependentRows() == 0) return "";
     return fmt::format(
         "{} late records depend on overrides, whose timing cannot be recomputed. Review 'lockstep audit --overrides' "
-        "and '--records', and then omit --strict",
+        "and '--records', and then pass --trust-overrides",
         sink.result.CountOverrideDependentRows());
   }
   if (const proto::JobReference& successor = job.record.successor(); successor.inherits_state()) {

@@ -32,7 +32,7 @@ struct VerificationOptions {
   int thread_count = 1;
   size_t max_example_count = 10;
   uint64_t sample_divisor = 1;
-  bool trusts_overrides = true;     // Otherwise a sink with late records that depend on overrides is undecided.
+  bool trusts_overrides = false;    // Otherwise a sink with late records that depend on overrides is undecided.
   std::map<int, SinkScope> scopes;  // By a sink's table index. The default covers all rows.
   std::vector<int> query_ids;       // Of the plan's queries, which include the former versions.
 

@@ -28,7 +28,7 @@ struct VerifyArguments : StoredJobArguments {
   std::string until;
   uint64_t sample_divisor = 1;
   bool selects_keyed_sinks = false;
-  bool is_strict = false;
+  bool trusts_overrides = false;
 };
 
 struct AuditArguments : StoredJobArguments {
@@ -95,7 +95,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
                               arguments.queries.thread_count,
                               arguments.max_row_count,
                               arguments.sample_divisor,
-                              !arguments.is_strict};
+                              arguments.trusts_overrides};
   for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, plan.connectors, options.query_indexes)) {
     options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
   }
@@ -233,8 +233,8 @@ void AddVerifyCommand(CLI::App& app) {
       .add_flag("--keyed-only", arguments->selects_keyed_sinks,
                 "Omit the sinks that have no key to sample, which take far longer")
       ->needs("--sample");
-  command.add_flag("--strict", arguments->is_strict,
-                   "Leave a sink undecided if one of its late records depends on an override");
+  command.add_flag("--trust-overrides,!--strict", arguments->trusts_overrides,
+                   "Accept late records that depend on an override, which otherwise leave their sink undecided");
   command.footer(
       "The job may be running. Run this in its working directory.\n\nExamples:\n  lockstep verify job.sql\n"
       "  lockstep verify job.sql --from '2027-01-06 12:00' --until '2027-01-06 12:10' --sample 100");

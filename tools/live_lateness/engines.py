@@ -76,7 +76,8 @@ def run_lockstep_with_kills(job_path: Path) -> Iterator[None]:
 
 
 def verify_job(job_path: Path) -> bool:
-    result = subprocess.run([BINARY, "verify", job_path.name], cwd=job_path.parent, capture_output=True, text=True)
+    command: list[str | Path] = [BINARY, "verify", job_path.name, "--trust-overrides"]
+    result = subprocess.run(command, cwd=job_path.parent, capture_output=True, text=True)
     print(f"{job_path.stem}: {(result.stderr + result.stdout).splitlines()[-1]}")
     return result.returncode == 0
 

@@ -53,7 +53,6 @@ def generate_disordered_lines(generator, offsets_ms, key_count, late_fraction):
         )
 
 
-@mark_known_bug(132, is_deterministic=False)
 def test_a_row_that_is_lost_to_an_idle_override_is_not_verified(kafka, driver, tmp_path):
     topic = create_topic(driver, 2, settings={"retention.ms": -1})
     options = {"scan.order": "watermark", "scan.watermark.idle-timeout": "1 s"}
@@ -62,7 +61,9 @@ def test_a_row_that_is_lost_to_an_idle_override_is_not_verified(kafka, driver, t
     run_until_watermark(tmp_path, 11)
     produce_events(driver, topic, [(2, 1), (21, 1)], partition=1)
     run_until_watermark(tmp_path, 21)
-    verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
+    output = run_lockstep(tmp_path, "verify", "job.sql", expected_status=DIFFERENT_STATUS).stdout
+    assert "cannot decide: 1 late records depend on overrides" in output
+    assert run_lockstep(tmp_path, "verify", "job.sql", "--trust-overrides").stdout.endswith("1 late records depend\n")
 
 
 @mark_known_bug(592, is_deterministic=False)
