@@ -1,5 +1,6 @@
 #include "native/window_assign_transform.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "native/window_assigner.h"
@@ -54,17 +55,20 @@ class WindowAssignTransform final : public Transform {
   size_t GetExpansionFactor() const override { return assigner_.spec().CountWindowsPerRow(); }
 
  private:
-  // Replaces each slice end in `ends` with the ends of its windows. Returns the input row of each.
+  // Replaces each slice end in `ends` with the ends of its windows, for HOP from the newest. Returns the input row of
+  // each.
   std::vector<uint32_t> ExpandSlices(const Column& event_times, std::vector<int64_t>& ends) const {
     std::vector<uint32_t> rows;
     std::vector<int64_t> window_ends;
     for (uint32_t row = 0; row < ends.size(); ++row) {
       if (event_times.IsNull(row)) continue;
       const int64_t last_end = assigner_.GetLastWindowEnd(ends[row]);
+      const auto first_copy = std::ssize(window_ends);
       for (int64_t end = assigner_.GetFirstWindowEnd(ends[row]); end <= last_end; end += assigner_.step()) {
         rows.push_back(row);
         window_ends.push_back(end);
       }
+      if (assigner_.spec().kind == WindowKind::kHop) std::reverse(window_ends.begin() + first_copy, window_ends.end());
     }
     ends = std::move(window_ends);
     return rows;

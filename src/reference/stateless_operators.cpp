@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <utility>
 
 #include "expression/row_evaluator.h"
@@ -113,7 +114,9 @@ class WindowAssignOperator final : public StatelessOperator {
   void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
     const Value& event_time = row[assign_.time_column];
     if (event_time.IsNull()) return;
-    for (const Window& window : AssignWindows(assign_.window, GetLocalTime(assign_.window, event_time))) {
+    std::vector<Window> windows = AssignWindows(assign_.window, GetLocalTime(assign_.window, event_time));
+    if (assign_.window.kind == WindowKind::kHop) std::ranges::reverse(windows);
+    for (const Window& window : windows) {
       Row result = row;
       AppendWindowColumns(assign_.window, window, result);
       collector.Emit(std::move(result), nullptr);
