@@ -140,10 +140,15 @@ class IntervalJoinShard final : public Operator {
         {call_index_, EncodePaddingSortKey(timer_time, side, key, sides_[side].GetExpiryTime(row_time))});
   }
 
+  // A padded row may pass through the resolver and its neighbor may not, so the order of emission cannot break their
+  // tie. Its sort key ends with its number among all results.
   Label GetLabel(const JoinResults& results, size_t index) const {
-    if (results.steps[index] < 0) return padding_labels_[~results.steps[index]];
-    const bool is_pair = results.rows[kLeftSide][index] != kNoRow && results.rows[kRightSide][index] != kNoRow;
-    return {results.steps[index], {static_cast<char>(is_pair ? ResultPhase::kPair : ResultPhase::kPadding)}};
+    const int64_t step = results.steps[index];
+    if (results.rows[kLeftSide][index] != kNoRow && results.rows[kRightSide][index] != kNoRow)
+      return {step, {static_cast<char>(ResultPhase::kPair)}};
+    Label label = step < 0 ? padding_labels_[~step] : Label{step, {static_cast<char>(ResultPhase::kPadding)}};
+    if (options_.keeps_order) AppendSortKeyInteger(first_result_number_ + static_cast<int64_t>(index), label.sort_key);
+    return label;
   }
 
   void AttachLabels(Batch& rows, const auto& get_label) const {
@@ -332,21 +337,26 @@ class IntervalJoinShard final : public Operator {
   }
 
   void EmitResults(const JoinResults& results) {
-    if (!sides_[kLeftSide].is_outer && !sides_[kRightSide].is_outer) return EmitFinalResults(results);
-    JoinResults final_results;
+    if (!sides_[kLeftSide].is_outer && !sides_[kRightSide].is_outer)
+      return EmitFinalResults(results.rows, results.watermarks, [&](size_t index) { return GetLabel(results, index); });
+    std::vector<size_t> final_indexes;
+    RowPairs final_rows;
+    std::vector<int64_t> final_watermarks;
     for (size_t index = 0; index < results.watermarks.size(); ++index) {
       if (DeferPadding(results, index)) continue;
-      final_results.steps.push_back(results.steps[index]);
-      for (const size_t side : {kLeftSide, kRightSide}) final_results.rows[side].push_back(results.rows[side][index]);
-      final_results.watermarks.push_back(results.watermarks[index]);
+      final_indexes.push_back(index);
+      for (const size_t side : {kLeftSide, kRightSide}) final_rows[side].push_back(results.rows[side][index]);
+      final_watermarks.push_back(results.watermarks[index]);
     }
-    if (!final_results.watermarks.empty()) EmitFinalResults(final_results);
+    if (!final_indexes.empty())
+      EmitFinalResults(final_rows, final_watermarks, [&](size_t row) { return GetLabel(results, final_indexes[row]); });
+    first_result_number_ += std::ssize(results.watermarks);
   }
 
-  void EmitFinalResults(const JoinResults& results) {
-    Batch batch = core_.LoadRows(results.rows);
-    if (options_.needs_watermarks) StampUnorderedResults(batch, program_->ToOutputWatermarks(results.watermarks));
-    AttachLabels(batch, [&](size_t index) { return GetLabel(results, index); });
+  void EmitFinalResults(const RowPairs& rows, std::span<const int64_t> watermarks, const auto& get_label) {
+    Batch batch = core_.LoadRows(rows);
+    if (options_.needs_watermarks) StampUnorderedResults(batch, program_->ToOutputWatermarks(watermarks));
+    AttachLabels(batch, get_label);
     output_->Emit(kJoinResultOutput, std::move(batch));
   }
 
@@ -383,6 +393,7 @@ class IntervalJoinShard final : public Operator {
   std::array<PendingJoinRows, 2> inputs_;
   std::array<ExpirationBounds, 2> bounds_;  // Not stored: without them the resolver decides more rows.
   BlockIdSequence block_ids_;
+  int64_t first_result_number_ = 0;  // Of the next JoinResults. Not stored: it orders only the results of one step.
 
   // Of the current call.
   OperatorOutput* output_ = nullptr;

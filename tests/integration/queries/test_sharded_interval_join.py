@@ -71,6 +71,29 @@ def test_very_late_rows_match_as_in_the_reference(source_options, options, tmp_p
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
 
 
+def test_padded_rows_keep_their_order_beside_those_of_the_resolver(tmp_path):
+    """The resolver decides each pair until a row can match after the start of 1970. The rows of a key often tie."""
+    random = Random(1)
+    events = []
+    for index in range(4000):
+        clock = index // 200 - 10
+        event_ms = (clock + random.choice((-16, -2, -2, -2))) // 4 * 4
+        fields = {"id": index, "side": random.randrange(2), "k": random.randrange(300), "clock": clock, "ms": event_ms}
+        events.append(json.dumps(fields))
+    write_partitions(tmp_path / "input", [events])
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE events (id BIGINT, side INT, k INT, clock BIGINT, ms BIGINT, t AS TO_TIMESTAMP_LTZ(ms, 3),
+          WATERMARK FOR t AS TO_TIMESTAMP_LTZ(clock, 3)) WITH ({format_options(FILE_SOURCE)});
+        CREATE TABLE results (k INT, ids STRING) WITH ({format_options(FILE_SINK)});
+        CREATE VIEW padded AS SELECT a.k, a.id, a.t FROM {format_join("LEFT")};
+        INSERT INTO results SELECT k, LISTAGG(CAST(id AS STRING))
+        FROM TUMBLE(TABLE padded, DESCRIPTOR(t), INTERVAL '1' MINUTE) GROUP BY k, window_start, window_end;""")
+    assert "Resolve the late rows" in run_lockstep(tmp_path, "explain", "job.sql").stdout
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism=3", "--batch-size=40")
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+
+
 @pytest.mark.xdist_group("sharded_interval_join")
 def test_restored_expiration_keeps_a_late_row_from_matching(kafka, driver, tmp_path):
     """Row 1 delays the timer of key 0, so row 2 stays cached. The timer of row 3 raises `expiration` beyond it."""
