@@ -74,7 +74,7 @@ std::vector<StepSummary> MergeSteps(const std::vector<StepSummary>& left, const 
     merged.push_back({step, std::min(first.min_active_watermark, second.min_active_watermark),
                       std::max(first.max_watermark, second.max_watermark),
                       first.has_active_partition || second.has_active_partition, has_rows,
-                      first.has_ended && second.has_ended});
+                      first.has_ended && second.has_ended, first.is_left_out && second.is_left_out});
   }
   return merged;
 }

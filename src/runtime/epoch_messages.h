@@ -38,11 +38,12 @@ struct StepSummary {
   bool has_active_partition = false;
   bool has_rows = false;          // In this step, above the last cut.
   bool has_ended = false;         // No later step exists.
-  std::array<char, 5> padding{};  // Frames hold its bytes.
+  bool is_left_out = false;       // Every partition is empty and has ended, though overrides may name later steps.
+  std::array<char, 4> padding{};  // Frames hold its bytes.
 
-  bool IsIdle() const { return !has_active_partition && !has_ended; }
+  bool IsIdle() const { return !has_active_partition && !has_ended && !is_left_out; }
   int64_t GetWatermark() const {
-    if (has_ended) return kMaxWatermark;
+    if (has_ended || is_left_out) return kMaxWatermark;
     return has_active_partition ? min_active_watermark : max_watermark;
   }
 };

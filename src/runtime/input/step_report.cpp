@@ -12,18 +12,25 @@ std::vector<StepSummary> SummarizeSteps(std::span<const AppendOrderBuffer* const
   TableWatermark active_watermarks(buffers.size());
   int64_t max_watermark = kMinWatermark;
   int active_count = 0;
+  size_t left_out_count = 0;
   const auto apply_change = [&](size_t slot, const PartitionStep& change) {
     PartitionStep& partition = partitions[slot];
     const int64_t watermark = std::max(partition.watermark, change.watermark);
     // A partition at +infinity counts neither as active nor towards the greatest watermark.
     const bool is_idle = watermark == kMaxWatermark || change.is_idle.value_or(*partition.is_idle);
     active_count += static_cast<int>(*partition.is_idle) - static_cast<int>(is_idle);
+    if (watermark == kMaxWatermark && partition.watermark != kMaxWatermark) ++left_out_count;
     partition = {.watermark = watermark, .is_idle = is_idle};
     active_watermarks.SetWatermark(slot, is_idle ? kMaxWatermark : watermark);
     if (watermark != kMaxWatermark) max_watermark = std::max(max_watermark, watermark);
   };
   const auto summarize = [&](int64_t step, bool has_rows) {
-    return StepSummary{step, active_watermarks.GetMinimum(), max_watermark, active_count != 0, has_rows};
+    return StepSummary{.step = step,
+                       .min_active_watermark = active_watermarks.GetMinimum(),
+                       .max_watermark = max_watermark,
+                       .has_active_partition = active_count != 0,
+                       .has_rows = has_rows,
+                       .is_left_out = left_out_count == buffers.size()};
   };
 
   std::vector<PartitionStep> changes;
