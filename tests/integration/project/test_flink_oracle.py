@@ -4,11 +4,9 @@ import shutil
 import subprocess
 
 import pytest
-from known_bugs import mark_known_bug
 from lockstep_command import PROJECT_ROOT
 
 
-@mark_known_bug(603, is_deterministic=False)
 @pytest.mark.usefixtures("require_micromamba")
 def test_a_ttl_hint_in_lower_case_expires_the_same_rows(tmp_path):
     source_directory = PROJECT_ROOT / "tests/known_bug_cases/ttl_hint_right_nested_join_control"
