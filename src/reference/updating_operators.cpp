@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <map>
+#include <set>
 
 #include "plan/state_ttl.h"
 #include "reference/aggregator.h"
@@ -25,13 +27,13 @@ class PerKeyOperator : public StatefulOperator {
   int64_t GetNextFireTime() const final { return kMaxWatermark; }
 
   // A stamp is the value of its part's id. The clocks are a key with a BOOLEAN value.
-  void ExportState(const StateConsumer& consume) const final {
+  void ExportState(const StateConsumer& consume) const override {
     if (HasTtl()) consume(AppendClockState(Row{{first_clock_}, {clock_}}, ttl_clock_), {true});
     for (const auto& [part_id, stamp] : stamps_) consume(part_id, {stamp});
     for (const auto& [key, state] : states_) consume(key, kEncode(state));
   }
 
-  void ImportState(const Row& key, const Value& value) final {
+  void ImportState(const Row& key, const Value& value) override {
     if (const auto* has_ticks = std::get_if<bool>(&value.data)) {
       ttl_clock_ = ReadClockState(key, 2, *has_ticks);
       first_clock_ = key.at(0).Get<int64_t>();
@@ -78,18 +80,44 @@ class PerKeyOperator : public StatefulOperator {
   TtlClock ttl_clock_;
 };
 
+// Java's ==, for which 0.0 equals -0.0 and NaN equals nothing.
+bool IsEqualInJava(const Value& left, const Value& right) {
+  const auto* number = std::get_if<double>(&left.data);
+  return number == nullptr || right.IsNull() ? CompareKeys(left, right) == 0 : *number == right.Get<double>();
+}
+
 class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulators, DecodeAccumulators> {
  public:
   explicit GroupAggregate(const LogicalNodePtr& node)
       : PerKeyOperator(node), aggregate_(std::get<GroupAggregateNode>(node->operation)), aggregator_(*node) {}
+
+  // An element of `omitting_keys_` has a DOUBLE value.
+  void ExportState(const StateConsumer& consume) const override {
+    PerKeyOperator::ExportState(consume);
+    for (const Row& key : omitting_keys_) consume(key, {0.0});
+  }
+
+  void ImportState(const Row& key, const Value& value) override {
+    if (std::get_if<double>(&value.data) == nullptr) return PerKeyOperator::ImportState(key, value);
+    omitting_keys_.insert(key);
+  }
 
  private:
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
     Row result = SelectColumns(row, aggregate_.key_columns);
     Accumulators& accumulators = FindOrCreateState(result);
     RenewStamp(result);
+    Row old_values;  // Empty for a new group.
+    if (!HasTtl()) aggregator_.AppendResults(accumulators, old_values);
     HasTtl() ? FoldWithTtl(result, row, accumulators) : aggregator_.Fold(row, accumulators);
-    aggregator_.AppendResults(accumulators, result);
+    Row values;
+    aggregator_.AppendResults(accumulators, values);
+    // Flink omits every unchanged row. That shows only from a change of a zero's sign until the next emitted row.
+    const bool is_omitted = std::ranges::equal(old_values, values, IsEqualInJava) &&
+                            (CompareKeys(old_values, values) != 0 || omitting_keys_.contains(result));
+    if (is_omitted) return void(omitting_keys_.insert(std::move(result)));
+    omitting_keys_.erase(result);
+    std::ranges::move(values, std::back_inserter(result));
     collector.Emit(std::move(result), nullptr);
   }
 
@@ -117,6 +145,7 @@ class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulat
 
   const GroupAggregateNode& aggregate_;
   Aggregator aggregator_;
+  std::set<Row, KeyLess> omitting_keys_;
 };
 
 // The state is the best rows so far, by rank.

@@ -27,8 +27,6 @@ class UpdatingQueryGenerator(QueryGenerator):
         if hint := self.generate_ttl_hint(source):
             calls = [call for call in calls if not call.is_distinct or "FILTER" not in call.sql]
         self.operators.update(call.function + (" DISTINCT" if call.is_distinct else "") for call in calls)
-        # Without a count, Flink would omit a change between 0.0 and -0.0.
-        count = Column(self.create_name("a"), Kind.INTEGER, "BIGINT")
         items = [f"{call.sql} AS {call.result.name}" for call in calls]
         numbers = [column for column in source.columns if column.kind in NUMERIC_KINDS]
         results = [call.result for call in calls]
@@ -39,10 +37,14 @@ class UpdatingQueryGenerator(QueryGenerator):
             items.append(f"PERCENTILE({self.random.choice(numbers).name}, {percentage}) AS {results[-1].name}")
             # Flink and the reference sort a group's values for each row.
             self.max_table_row_count = min(self.max_table_row_count, source.size.compute_max_table_rows(2000))
-        select = f"SELECT {hint}{join_names(keys, *items, f'COUNT(*) AS {count.name}')} FROM {source.name}"
+        # Without a count, Flink omits a change between 0.0 and -0.0. For PERCENTILE that is bug 554.
+        if "PERCENTILE" in self.operators or not items or self.draw_flag(0.5):
+            results.append(Column(self.create_name("a"), Kind.INTEGER, "BIGINT"))
+            items.append(f"COUNT(*) AS {results[-1].name}")
+        select = f"SELECT {hint}{join_names(keys, *items)} FROM {source.name}"
         select += f" GROUP BY {join_names(keys)}" if keys else ""
         select += f" HAVING COUNT(*) > {self.random.choice((1, 5))}" if not hint and self.draw_flag(0.15) else ""
-        result = replace(source, columns=(*keys, *results, count))
+        result = replace(source, columns=(*keys, *results))
         return self.add_step(select, result), len(keys)
 
     def add_updating_rank(self, source: Relation, keys: list[Column]) -> tuple[Relation, int]:

@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <cmath>
 #include <deque>
 
 #include "native/aggregate/aggregate_call.h"
@@ -9,11 +11,40 @@
 namespace lockstep {
 namespace {
 
+// A negative value of at most this magnitude can give an average that rounds to -0.0.
+constexpr double kMaxUnderflowingMagnitude = 1e-20;
+
+// Returns the calls whose result can change between 0.0 and -0.0 while all others stay equal. Flink omits that change.
+std::vector<size_t> ListSignedZeroCalls(const GroupAggregateNode& aggregate) {
+  if (aggregate.state_ttl_ms.value_or(0) != 0) return {};
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < aggregate.aggregates.size(); ++index) {
+    const AggregateCall& call = aggregate.aggregates[index];
+    if (call.function == AggregateFunction::kCount && call.argument_column < 0 && call.filter_column < 0) return {};
+    if (call.result_type.IsFloatingPoint() &&
+        (call.function == AggregateFunction::kSum || call.function == AggregateFunction::kAvg ||
+         call.function == AggregateFunction::kLastValue)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+// Compares as Flink's RecordEqualiser does: 0.0 equals -0.0, and NaN equals nothing.
+bool HasEqualResults(std::span<const ColumnPtr> left, std::span<const ColumnPtr> right, size_t row) {
+  return std::ranges::equal(left, right, [&](const ColumnPtr& left_column, const ColumnPtr& right_column) {
+    if (left_column->storage() == Storage::kDouble && !left_column->IsNull(row) && !right_column->IsNull(row))
+      return left_column->data<double>()[row] == right_column->data<double>()[row];
+    return CompareKeys(left_column->GetValue(row), right_column->GetValue(row)) == 0;
+  });
+}
+
 // A GroupAggregateNode whose DISTINCT calls read the columns that DistinctFilters append to the input. Immutable.
 class GroupProgram final : public RecordCodec {
  public:
   explicit GroupProgram(const LogicalNode& node)
       : calls_(std::get<GroupAggregateNode>(node.operation).aggregates),
+        signed_zero_calls_(ListSignedZeroCalls(std::get<GroupAggregateNode>(node.operation))),
         layout_(CompileCalls(node.inputs.front()->schema)) {}
 
   const RecordLayout& layout() const { return layout_; }
@@ -24,6 +55,37 @@ class GroupProgram final : public RecordCodec {
     layout_.Export(records, partials);
     for (size_t index = 0; index < calls_.size(); ++index)
       columns.push_back(ComputeCallResults(calls_[index], SelectElements(partials, accumulators_by_call_[index])));
+  }
+
+  // Whether a result of ListSignedZeroCalls can become -0.0 through one of `rows`.
+  bool CanGiveNegativeZero(const Batch& rows) const {
+    return std::ranges::any_of(signed_zero_calls_, [&](size_t index) {
+      const Column& values = *rows.columns[calls_[index].argument_column];
+      const double max_magnitude = calls_[index].function == AggregateFunction::kAvg ? kMaxUnderflowingMagnitude : 0;
+      for (size_t row = 0; row < rows.row_count; ++row) {
+        const double value = values.data<double>()[row];
+        if (std::abs(value) <= max_magnitude && std::signbit(value) && !values.IsNull(row)) return true;
+      }
+      return false;
+    });
+  }
+
+  // Returns the `records` in which a result of ListSignedZeroCalls is 0.0 or -0.0.
+  std::vector<char*> SelectZeroRecords(std::span<char* const> records) const {
+    std::vector<ColumnPtr> results;
+    for (const size_t index : signed_zero_calls_) {
+      std::vector<ColumnPtr> partials;
+      layout_.Export(records, accumulators_by_call_[index], partials);
+      results.push_back(ComputeCallResults(calls_[index], partials));
+    }
+    std::vector<char*> zero_records;
+    for (size_t row = 0; row < records.size(); ++row) {
+      const auto is_zero = [&](const ColumnPtr& column) {
+        return !column->IsNull(row) && column->data<double>()[row] == 0;
+      };
+      if (std::ranges::any_of(results, is_zero)) zero_records.push_back(records[row]);
+    }
+    return zero_records;
   }
 
   std::string GetInitialRecord() const override { return layout_.initial_record(); }
@@ -69,6 +131,7 @@ class GroupProgram final : public RecordCodec {
   }
 
   std::vector<AggregateCall> calls_;
+  std::vector<size_t> signed_zero_calls_;
   std::vector<std::vector<int>> accumulators_by_call_;
   std::vector<DistinctFilter::Definition> distinct_filters_;
   RecordLayout layout_;
@@ -92,7 +155,9 @@ class GroupAggregateOperator final : public UpdatingOperator {
     const int64_t* clocks = FindClocks(rows);
     if (clocks != nullptr) rows.columns.pop_back();
     for (DistinctFilter& filter : distinct_filters_) filter.AppendSelections(rows, clocks);
+    if (!exposes_each_change() && program_->CanGiveNegativeZero(rows)) ExposeEachChange();
     VisitChunks(rows, output, [&](size_t first_row, std::span<uint32_t> slots, std::span<char*> records) {
+      if (exposes_each_change()) return UpdateComparingZeros(rows, first_row, slots, records, output);
       table().MarkChanged(slots, records);
       table().MarkPending(slots, records);
       // Only the first row of a group can find it expired, so all resets can precede the updates.
@@ -112,6 +177,27 @@ class GroupAggregateOperator final : public UpdatingOperator {
   }
 
  private:
+  // A group with a zero result becomes pending only if its results change, so that the sink keeps the sign that the
+  // zero had at the last change. No key repeats in `slots`.
+  void UpdateComparingZeros(const Batch& rows, size_t first_row, std::span<const uint32_t> slots,
+                            std::span<char* const> records, OperatorOutput& output) {
+    const std::vector<char*> zero_records = program_->SelectZeroRecords(records);
+    std::vector<ColumnPtr> old_results;
+    if (!zero_records.empty()) program_->AppendResults(zero_records, old_results);
+    // A record that stays pending would be emitted with the new sign.
+    if (std::ranges::any_of(zero_records, [&](const char* record) { return table().IsPending(record); })) Flush(output);
+
+    table().MarkChanged(slots, records);
+    program_->layout().Update(rows.columns, first_row, records, table().heap_bytes());
+    std::vector<ColumnPtr> new_results;
+    if (!zero_records.empty()) program_->AppendResults(zero_records, new_results);
+    for (size_t index = 0, zero_count = 0; index < records.size(); ++index) {
+      const bool had_zero = zero_count < zero_records.size() && zero_records[zero_count] == records[index];
+      if (had_zero && HasEqualResults(old_results, new_results, zero_count++)) continue;
+      table().MarkPending(slots.subspan(index, 1), records.subspan(index, 1));
+    }
+  }
+
   const std::shared_ptr<const GroupProgram> program_;
   std::deque<DistinctFilter> distinct_filters_;
 };

@@ -164,11 +164,13 @@ void RecordTable::MarkChanged(std::span<const uint32_t> slots, std::span<char* c
 
 void RecordTable::MarkPending(std::span<const uint32_t> slots, std::span<char* const> records) {
   for (size_t index = 0; index < slots.size(); ++index) {
-    if ((GetFlags(records[index]) & kPendingFlag) != 0) continue;
+    if (IsPending(records[index])) continue;
     GetFlags(records[index]) |= kPendingFlag;
     pending_slots_.push_back(slots[index]);
   }
 }
+
+bool RecordTable::IsPending(const char* record) const { return (record[flags_offset_] & kPendingFlag) != 0; }
 
 void RecordTable::TakePendingKeys(absl::FunctionRef<void(Batch keys, std::span<char* const> records)> consume) {
   ForEachSlice(std::exchange(pending_slots_, {}), [&](std::span<const uint32_t> slots) {

@@ -74,6 +74,7 @@ class RecordTable {
 
   // Adds the slots to those whose results the owner has yet to emit. Snapshots include that set.
   void MarkPending(std::span<const uint32_t> slots, std::span<char* const> records);
+  bool IsPending(const char* record) const;
 
   // Empties that set. Calls `consume` with its keys, some at a time, and their records, which it may change.
   void TakePendingKeys(absl::FunctionRef<void(Batch keys, std::span<char* const> records)> consume);

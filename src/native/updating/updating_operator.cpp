@@ -14,6 +14,9 @@ constexpr uint64_t kClockBlockId = uint64_t{1} << 60;
 // Likewise for the position of a rewrite.
 constexpr uint32_t kRewriteId = UINT32_MAX - 1;
 constexpr uint64_t kRewriteBlockId = kClockBlockId + 1;
+// Likewise for the mark of ExposeEachChange.
+constexpr uint32_t kEachChangeId = UINT32_MAX - 2;
+constexpr uint64_t kEachChangeBlockId = kClockBlockId + 2;
 
 // Returns the length of the longest prefix of `slots` in which none repeats.
 size_t CountDistinctPrefix(std::span<const uint32_t> slots) {
@@ -89,6 +92,11 @@ void UpdatingOperator::Snapshot(StateWriter& writer) {
     ByteWriter(header).Write(expiry_.first_clock);
     writer.Add(kClockBlockId, {std::move(header)});
   }
+  if (exposes_each_change_) {
+    std::string header;
+    ByteWriter(header).Write(kEachChangeId);
+    writer.Add(kEachChangeBlockId, {std::move(header)});
+  }
   for (RecordTable* table : tables_) table->Snapshot(writer);
 }
 
@@ -96,6 +104,7 @@ void UpdatingOperator::Restore(const StateBlock& block) {
   ByteReader header(block.header);
   const auto table_id = header.Read<uint32_t>();
   if (table_id == kRewriteId) return StartRewrite(header.Read<uint64_t>());
+  if (table_id == kEachChangeId) return ExposeEachChange();
   if (table_id != kClockId) return tables_.at(table_id)->Restore(block);
   expiry_.first_clock = std::max(expiry_.first_clock, header.Read<int64_t>());
 }
@@ -124,7 +133,8 @@ void UpdatingOperator::VisitChunks(const Batch& input, OperatorOutput& output, C
     table_.LoadRecords(keys, RowList(begin, count), slots.data(), records.data());
     for (size_t offset = 0; offset < count;) {
       std::span<uint32_t> part(slots.data() + offset, count - offset);
-      if (emission_ == ChangeEmission::kEachChange) part = part.first(CountDistinctPrefix(part));
+      if (emission_ == ChangeEmission::kEachChange || exposes_each_change_)
+        part = part.first(CountDistinctPrefix(part));
       visit(begin + offset, part, {records.data() + offset, part.size()});
       if (emission_ == ChangeEmission::kEachChange) Flush(output);
       offset += part.size();

@@ -49,6 +49,11 @@ class UpdatingOperator : public Operator {
   // Calls `visit` with the slots and records of the rows of `input`, for up to kChunkRowCount rows at a time.
   void VisitChunks(const Batch& input, OperatorOutput& output, ChunkVisitor visit);
 
+  // From now on, also after a restore, no key repeats within a chunk. The subclass can then see each change of a
+  // record.
+  void ExposeEachChange() { exposes_each_change_ = true; }
+  bool exposes_each_change() const { return exposes_each_change_; }
+
   // Makes the next Flush emit all rows of the pending `records`, and not only those that have changed.
   virtual void MarkRowsUnemitted(std::span<char* const> /*records*/) {}
 
@@ -77,6 +82,7 @@ class UpdatingOperator : public Operator {
   // rescale, which an upsert tolerates.
   std::optional<uint64_t> rewrite_hash_;
   bool has_unflushed_restored_keys_ = false;  // The rewrite scans only the runs.
+  bool exposes_each_change_ = false;
 };
 
 }  // namespace lockstep
