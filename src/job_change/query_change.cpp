@@ -11,11 +11,12 @@
 #include "checkpoint/query_records.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_destinations.h"
+#include "checkpoint/stored_plan.h"
 #include "connectors/gap_acknowledgement.h"
 #include "job_change/event_time_change.h"
 #include "job_change/former_versions.h"
 #include "job_change/kept_history.h"
-#include "job_change/moved_queries.h"
+#include "job_change/output_branches.h"
 #include "job_change/query_matching.h"
 #include "job_change/sink_change.h"
 #include "job_change/state_adoption.h"
@@ -106,6 +107,7 @@ class QueryChanges {
       if (saved_indexes_[index] == kNewQuery)
         histories_.emplace(index, FindQueryHistory(plan_, current_, index, manifest_, saved_indexes_, has_failed_));
     }
+    CheckChangedBranches();
     ChangeReport report;
     for (int index = 0; index < current_.queries_size(); ++index) {
       RecordVersionEnd(index);
@@ -550,49 +552,79 @@ class QueryChanges {
     }
   }
 
-  // Returns how many new queries of the sink with `sink_index` read the table.
-  int64_t CountNewReaders(int sink_index, int table_index) const {
-    int64_t reader_count = 0;
+  // Whether the query with `index` continues a saved one with the same expressions and destination.
+  bool IsUnchanged(int index) const {
+    return saved_indexes_[index] != kNewQuery && KeepsDestination(saved_.queries(saved_indexes_[index])) &&
+           current_.queries(index).fingerprint() == saved_.queries(saved_indexes_[index]).fingerprint();
+  }
+
+  // CheckNothingIsRepeated compares only the positions of one table, and only for a new query.
+  void CheckChangedBranches() {
+    std::set<int> sink_indexes;
+    std::set<int> unchanged_saved_indexes;
     for (int index = 0; index < current_.queries_size(); ++index) {
-      const Identity::Query& query = current_.queries(index);
-      reader_count += saved_indexes_[index] == kNewQuery && query.sink_index() == sink_index &&
-                      std::ranges::count(query.source_indexes(), table_index) != 0;
+      IsUnchanged(index) ? unchanged_saved_indexes.insert(saved_indexes_[index])
+                         : sink_indexes.insert(current_.queries(index).sink_index());
     }
-    return reader_count;
-  }
-
-  // Whether this edit removes as many readers of the table from the destination of the query with `index` as it adds.
-  bool ReplacesReaders(int index, int table_index) const {
-    const int sink_index = current_.queries(index).sink_index();
-    const int64_t added_count = CountNewReaders(sink_index, table_index);
-    const auto reads_table = [&](const proto::RemovedQuery& removed) {
-      return HasDestinationOf(sink_index, removed) &&
-             std::ranges::count(removed.tables(), table_index, &proto::TablePositions::table_index) != 0;
-    };
-    return added_count <= std::count_if(spec_.removed_queries().begin() + checkpoint_.spec().removed_queries_size(),
-                                        spec_.removed_queries().end(), reads_table);
-  }
-
-  // CheckNothingIsRepeated compares only the positions of one table.
-  void CheckMovedInputs(int index) const {
-    const Query& query = plan_.logical_plan.queries[index];
-    if (!EmitsRowsAtOnce(*query.root)) return;
-    for (const proto::TablePositions& start : ListQueryPositions(manifest_, current_, current_.queries(index))) {
-      const bool replaces_readers = ReplacesReaders(index, start.table_index());
-      for (int removed_index = 0; removed_index < spec_.removed_queries_size(); ++removed_index) {
-        const proto::RemovedQuery& removed = spec_.removed_queries(removed_index);
-        if (!HasDestinationOf(query.sink->table_index, removed)) continue;
-        // A stateful query leaves a gap, and so does the time between two edits.
-        const bool replaces = !removed.is_stateful() && removed_index >= checkpoint_.spec().removed_queries_size();
-        for (const proto::TablePositions& end : removed.tables()) {
-          if (end.table_index() == start.table_index()) continue;
-          // The rows of a table that has lost its readers may now come from any other table.
-          const bool has_lost_readers = replaces && CountNewReaders(query.sink->table_index, end.table_index()) == 0;
-          if (replaces_readers && !has_lost_readers) continue;
-          CheckPositionsContinue(query, *plan_.logical_plan.tables[start.table_index()], start, end, replaces);
+    if (sink_indexes.empty()) return;
+    const LogicalPlan saved_plan = manifest_.spec().plan().empty() ? LogicalPlan() : ReadStoredPlan(manifest_.spec());
+    for (const int sink_index : sink_indexes) {
+      OutputBranches earlier;
+      for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
+        const Identity::Query& query = saved_.queries(saved_index);
+        if (unchanged_saved_indexes.contains(saved_index) || GetSavedRecord(saved_index).has_version_end() ||
+            !HasDestination(sink_index, GetTable(saved_, query.sink_index()))) {
+          continue;
         }
+        AppendOutputBranches(
+            saved_plan.queries.empty() ? nullptr : saved_plan.queries.at(saved_index).unfiltered_root.get(),
+            ListQueryPositions(checkpoint_, saved_, query),
+            {.may_leave_gap = query.is_stateful() && IsRemoved(saved_index)}, earlier);
+      }
+      CheckChangedBranches(sink_index, std::move(earlier));
+    }
+  }
+
+  // `earlier` has the branches of the destination's saved queries that this edit changes or removes.
+  void CheckChangedBranches(int sink_index, OutputBranches earlier) {
+    OutputBranches current;
+    for (int index = 0; index < current_.queries_size(); ++index) {
+      const Query& query = plan_.logical_plan.queries[index];
+      // A window start divides the rows of the other new queries from the earlier ones.
+      if (IsUnchanged(index) || query.outgoing_id ||
+          (saved_indexes_[index] == kNewQuery && !EmitsRowsAtOnce(*query.root)) ||
+          !HasDestination(sink_index, GetTable(current_, query.sink->table_index))) {
+        continue;
+      }
+      AppendOutputBranches(query.unfiltered_root.get(),
+                           ListQueryPositions(manifest_, current_, current_.queries(index)), {.query = &query},
+                           current);
+    }
+    EraseContinuedBranches(earlier, current);
+    constexpr std::string_view kRemedy =
+        "Keep that query's table, change the filters of one table in each edit, give this query a new sink, or repeat "
+        "the edit once both tables have read all input";
+    CheckBranchPositions(plan_.logical_plan, earlier, current, kRemedy);
+
+    const auto count_readers = [](const OutputBranches& branches, const proto::TablePositions& table) {
+      return std::ranges::count_if(branches, [&](const OutputBranch& branch) {
+        return std::ranges::count(branch.tables, table.table_index(), &proto::TablePositions::table_index) != 0;
+      });
+    };
+    OutputBranches ended;
+    for (int index = 0; index < spec_.removed_queries_size(); ++index) {
+      proto::RemovedQuery& removed = *spec_.mutable_removed_queries(index);
+      if (!HasDestinationOf(sink_index, removed)) continue;
+      if (index < manifest_.spec().removed_queries_size() || removed.is_stateful()) {
+        AppendOutputBranches(/*root=*/nullptr, removed.tables(), {.may_leave_gap = true}, ended);
+      } else {
+        // Later edits are compared only with the tables in which a branch has ended.
+        EraseIf(*removed.mutable_tables(),
+                [&](const auto& table) { return count_readers(current, table) >= count_readers(earlier, table); });
       }
     }
+    std::erase_if(current, [](const OutputBranch& branch) { return !EmitsRowsAtOnce(*branch.query->root); });
+    CheckBranchPositions(plan_.logical_plan, ended, current, kRemedy);
   }
 
   // If no watermark bounds a predecessor's output, only the saved unordered positions are known to be after it.
@@ -743,10 +775,7 @@ class QueryChanges {
     const std::optional<int64_t> switch_time = ChooseSwitchTime(sink_index);
     int64_t min_window_start = switch_time ? *switch_time : FindMinWindowStart(index);
     const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
-    if (!predecessors.empty()) {
-      CheckNothingIsRepeated(index, min_window_start);
-      CheckMovedInputs(index);
-    }
+    if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
     if (!switch_time)
       min_window_start = std::max(min_window_start, FindStartAfterOmittedRows(index, /*is_switch=*/false));
     min_window_start = std::max(min_window_start, FindStartAfterMarker(index));

@@ -2,10 +2,12 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_plan.h"
 #include "cluster/handover/boundary_checks.h"
 #include "cluster/handover/predecessor_positions.h"
 #include "connectors/log_partition.h"
 #include "connectors/source_offsets.h"
+#include "job_change/output_branches.h"
 
 namespace lockstep {
 namespace {
@@ -42,6 +44,63 @@ void CheckPositionsSuffice(const proto::Manifest& predecessor, const PhysicalPla
   }
 }
 
+// Returns the start offsets that `known` has for `partitions`, and 0 for the others.
+proto::TablePositions EncodeStartOffsets(const proto::PlanIdentity::Table& table,
+                                         const std::vector<PartitionInfo>& partitions,
+                                         const std::vector<PartitionInfo>& known) {
+  std::map<std::string, int64_t> offsets_by_key;
+  for (const PartitionInfo& partition : known)
+    offsets_by_key[GetLogKey(partition)] = GetLogRange(partition).start_offset;
+  std::vector<int64_t> offsets;
+  offsets.reserve(partitions.size());
+  for (const PartitionInfo& partition : partitions) offsets.push_back(offsets_by_key[GetLogKey(partition)]);
+  return EncodeTablePositions(table, partitions, offsets);
+}
+
+// MatchRemainingInput goes by names. This checks its result, `starts`, against what the queries of both jobs select.
+void CheckBranchesContinue(const proto::Manifest& predecessor, const PhysicalPlan& plan,
+                           const TablePositionList& starts) {
+  if (predecessor.spec().plan().empty()) return;
+  const proto::PlanIdentity& identity = predecessor.identity();
+  const LogicalPlan stored_plan = ReadStoredPlan(predecessor.spec());
+  const SourceOffsets& offsets = *plan.connectors.sources.begin()->second->GetOffsets();
+  std::map<std::string, OutputBranches> earlier;  // By sink name, as is the next.
+  std::map<std::string, OutputBranches> current;
+  for (int index = 0; index < identity.queries_size(); ++index) {
+    const Query& query = stored_plan.queries.at(index);
+    if (identity.queries(index).is_stateful()) continue;
+    TablePositionList ends;
+    for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
+      const std::vector<PartitionInfo> partitions = ListRemainingPartitions(predecessor, table_index, offsets);
+      *ends.Add() = EncodeStartOffsets(GetTable(identity, table_index), partitions, partitions);
+    }
+    OutputBranches& branches = earlier[query.sink->declared_name];
+    AppendOutputBranches(query.unfiltered_root.get(), ends, {}, branches);
+    // The jobs number their tables independently.
+    for (OutputBranch& branch : branches) branch.tables.front().set_table_index(-1);
+  }
+  for (const Query& query : plan.logical_plan.queries)
+    AppendOutputBranches(query.unfiltered_root.get(), starts, {.query = &query}, current[query.sink->declared_name]);
+
+  // Rows can also move between two sinks if one job lacks either, since it may be renamed, merged or split.
+  std::vector<std::pair<OutputBranches*, OutputBranches*>> related_sinks;
+  for (auto& [earlier_name, earlier_branches] : earlier) {
+    for (auto& [name, branches] : current) {
+      if (name == earlier_name) {
+        related_sinks.emplace(related_sinks.begin(), &earlier_branches, &branches);
+      } else if (!current.contains(earlier_name) || !earlier.contains(name)) {
+        related_sinks.emplace_back(&earlier_branches, &branches);
+      }
+    }
+  }
+  for (const auto& [ended, started] : related_sinks) EraseContinuedBranches(*ended, *started);
+  for (const auto& [ended, started] : related_sinks) {
+    CheckBranchPositions(plan.logical_plan, *ended, *started,
+                         "Change the queries of one table in each run, or first run the earlier queries once more "
+                         "with the same end offsets in both tables");
+  }
+}
+
 }  // namespace
 
 SuccessorStart ChooseSuccessorStart(const proto::Manifest& predecessor, const PhysicalPlan& plan) {
@@ -56,6 +115,8 @@ SuccessorStart ChooseSuccessorStart(const proto::Manifest& predecessor, const Ph
 
 void InheritPositions(const proto::Manifest& predecessor, const PhysicalPlan& plan, proto::Manifest& manifest) {
   LOCKSTEP_CHECK(manifest.checkpoint_id() == 0, "the successor has checkpoint {}", manifest.checkpoint_id());
+  const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+  TablePositionList starts;
   for (const auto& [table_index, source] : plan.connectors.sources) {
     const TableDefinition& table = *plan.logical_plan.tables[table_index];
     const RemainingInput input = MatchRemainingInput(predecessor, plan, table_index);
@@ -72,7 +133,9 @@ void InheritPositions(const proto::Manifest& predecessor, const PhysicalPlan& pl
           table.name, conflict->second.first, conflict->second.second);
     }
     SetPartitions(manifest, table_index, partitions);
+    *starts.Add() = EncodeStartOffsets(GetTable(identity, table_index), partitions, input.partitions);
   }
+  CheckBranchesContinue(predecessor, plan, starts);
 }
 
 }  // namespace lockstep

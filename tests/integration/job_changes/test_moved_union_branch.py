@@ -1,12 +1,13 @@
 """A branch of a stateless query that moves to another table of its topic counts each record once, or is refused."""
 
+import collections
 import json
+import random
 import subprocess
 
 import pytest
 from background_process import RunningJob
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages
-from known_bugs import mark_known_bug
 from lockstep_command import BINARY, REFUSED_STATUS, read_committed_rows
 
 END_OPTIONS = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:6"}
@@ -32,7 +33,7 @@ def run_until_row_count(directory, row_count, *arguments):
     [
         pytest.param(" UNION ALL ", "events", id="union"),
         pytest.param("; INSERT INTO results ", "events", id="control_two_statements"),
-        pytest.param("; INSERT INTO results ", "copied", id="exchanged_tables", marks=mark_known_bug(660)),
+        pytest.param("; INSERT INTO results ", "copied", id="exchanged_tables"),
     ],
 )
 def test_a_moved_branch_omits_no_record(separator, even_table, kafka, driver, tmp_path):
@@ -62,3 +63,84 @@ def test_a_moved_branch_omits_no_record(separator, even_table, kafka, driver, tm
     driver.produce(topic, make_messages(range(10, 14)))
     run_until_row_count(tmp_path, 20, "--allow-changes")
     assert read_ids(tmp_path, "results") == list(range(14))
+
+
+POSITIONS = {"events": 10, "copied": 6, "also_copied": 6}
+
+
+def format_branches(branches, separator):
+    """Each branch is a table, the residues modulo 4 that it selects, and an offset that it adds to the id."""
+    selects = [
+        f"SELECT id + {offset} FROM {table} WHERE MOD(id, 4) IN ({', '.join(map(str, residues))})"
+        for table, residues, offset in branches
+    ]
+    return f"INSERT INTO results {separator.join(selects)};\n"
+
+
+def count_model_rows(branches, select_ids):
+    return collections.Counter(
+        record_id + offset
+        for table, residues, offset in branches
+        for record_id in select_ids(POSITIONS[table])
+        if record_id % 4 in residues
+    )
+
+
+def draw_equivalent_branches(generator, offsets):
+    """Distributes the residues of each offset among random tables."""
+    branches = []
+    for offset in offsets:
+        residues_by_table = collections.defaultdict(list)
+        tables = generator.choices(list(POSITIONS), k=2)
+        for residue in range(4):
+            residues_by_table[tables[residue % 2] if generator.random() < 0.8 else tables[0]].append(residue)
+        branches += [(table, residues, offset) for table, residues in residues_by_table.items()]
+    generator.shuffle(branches)
+    return branches
+
+
+@pytest.mark.parametrize(
+    "branches",
+    [
+        pytest.param([("events", [0, 2], 0), ("copied", [1, 3], 0)], id="filters"),
+        pytest.param([("events", [0, 1, 2, 3], 100), ("copied", [0, 1, 2, 3], 200)], id="projections"),
+    ],
+)
+def test_an_accepted_rewrite_of_the_branches_counts_each_record_once(branches, kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    separators = ["; INSERT INTO results ", " UNION ALL "]
+    header = (
+        "".join(declare_table(name, source | (END_OPTIONS if name != "events" else {})) for name in POSITIONS)
+        + declare_table("results", FILE_SINK)
+        + declare_table("all_ids", FILE_SINK | {"path": "output/all_ids"})
+        + "".join(f"INSERT INTO all_ids SELECT id FROM {name};\n" for name in POSITIONS)
+    )
+    driver.produce(topic, make_messages(range(10)))
+    (tmp_path / "job.sql").write_text(header + format_branches(branches, separators[0]))
+    run_until_row_count(tmp_path, sum(POSITIONS.values()))
+
+    def is_accepted(rewrite, separator):
+        (tmp_path / "job.sql").write_text(header + format_branches(rewrite, separator))
+        preview = subprocess.run([BINARY, "run", "job.sql", "--dry-run"], cwd=tmp_path, capture_output=True, text=True)
+        assert preview.returncode == 0 or "records in 'results'" in preview.stderr, preview.stderr
+        return preview.returncode == 0
+
+    generator = random.Random(660)
+    earlier_rows = count_model_rows(branches, range)
+    expected_rows = count_model_rows(branches, lambda _position: range(20))
+    exchanged = [(branches[1][0], *branches[0][1:]), (branches[0][0], *branches[1][1:])]
+    offsets = sorted({offset for _table, _residues, offset in branches})
+    for index, rewrite in enumerate(
+        [exchanged] * 2 + [draw_equivalent_branches(generator, offsets) for _ in range(24)]
+    ):
+        if is_accepted(rewrite, separators[index % 2]):
+            assert earlier_rows + count_model_rows(rewrite, lambda position: range(position, 20)) == expected_rows, (
+                rewrite
+            )
+    first, second = branches
+    for separator in separators:
+        assert is_accepted([second, first], separator)
+        assert is_accepted([first, ("also_copied", *second[1:])], separator)
+        assert is_accepted([(*first[:2], 1000), (*second[:2], 2000)], separator)
+        assert is_accepted([first, (second[0], [1, 2], second[2])], separator)

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, make_messages
-from lockstep_command import read_committed_rows, run_lockstep
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 
 EVEN_IDS = "SELECT id FROM recent WHERE MOD(id, 2) = 0"
 ODD_IDS = "SELECT id FROM settled WHERE MOD(id, 2) = 1"
@@ -35,3 +35,47 @@ def test_each_table_of_a_union_continues_at_its_own_end(united_sink, kafka, driv
         run_lockstep(tmp_path, "run", "job.sql", "--store", f"store-{run_number}", *predecessor, timeout=60)
     ids = [json.loads(row)["id"] for rows in read_committed_rows(tmp_path / "output").values() for row in rows]
     assert sorted(ids) == sorted([*range(0, 20, 2), *range(1, 16, 2)])
+
+
+@pytest.mark.parametrize(
+    "queries",
+    [
+        pytest.param({"ids": "SELECT id FROM recent"}, id="merged"),
+        pytest.param({"renamed": "SELECT id FROM settled"}, id="merged_and_renamed"),
+        pytest.param(
+            {"ids": f"{EVEN_IDS.replace('recent', 'settled')} UNION ALL {ODD_IDS.replace('settled', 'recent')}"},
+            id="exchanged",
+        ),
+    ],
+)
+def test_a_branch_moves_to_another_table_only_after_equal_ends(queries, kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    driver.produce(topic, make_messages(range(20)))
+
+    def run_queries(run_number, queries, end_offsets, expected_status=0):
+        sql = ""
+        for table, offset in zip(("recent", "settled"), end_offsets, strict=True):
+            end = {
+                "scan.bounded.mode": "specific-offsets",
+                "scan.bounded.specific-offsets": f"partition:0,offset:{offset}",
+            }
+            sql += declare_table(table, source | end)
+        for sink, query in queries.items():
+            sql += declare_table(sink, FILE_SINK | {"path": f"output/{sink}-{run_number}"})
+            sql += f"INSERT INTO {sink} {query};\n"
+        (tmp_path / "job.sql").write_text(sql)
+        options = [
+            "--store",
+            f"store-{run_number}",
+            *(["--predecessor", f"store-{run_number - 1}"] if run_number else []),
+        ]
+        return run_lockstep(tmp_path, "run", "job.sql", *options, expected_status=expected_status, timeout=60).stderr
+
+    union = {"ids": f"{EVEN_IDS} UNION ALL {ODD_IDS}"}
+    run_queries(0, union, (10, 6))
+    assert "the same end offsets" in run_queries(1, queries, (20, 20), REFUSED_STATUS)
+    run_queries(1, union, (12, 12))
+    run_queries(2, queries, (20, 20))
+    ids = [json.loads(row)["id"] for rows in read_committed_rows(tmp_path / "output").values() for row in rows]
+    assert sorted(ids) == list(range(20))

@@ -1,0 +1,193 @@
+#include "job_change/output_branches.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_message.h"
+#include "connectors/connector.h"
+#include "connectors/log_partition.h"
+#include "plan/connector_traits.h"
+#include "plan/fingerprint.h"
+#include "plan/node_kinds.h"
+
+namespace lockstep {
+namespace {
+
+using Positions = std::map<uint64_t, int64_t>;  // By partition key.
+
+Positions GetPositions(const proto::TablePositions& table) {
+  Positions positions;
+  for (int index = 0; index < table.positions_size(); ++index)
+    positions[table.partition_keys(index)] = table.positions(index);
+  return positions;
+}
+
+// Whether `positions` exceeds `others` in some partition. With `has_same_partitions`, an absent one is unread.
+bool IsAhead(const Positions& positions, const Positions& others, bool has_same_partitions) {
+  return std::ranges::any_of(positions, [&](const auto& entry) {
+    const auto other = others.find(entry.first);
+    return other != others.end() ? entry.second > other->second : has_same_partitions && entry.second > 0;
+  });
+}
+
+struct PositionComparison {
+  bool shares_partitions = false;
+  bool repeats_records = false;
+  bool omits_records = false;
+};
+
+// Returns what a reader from `start` does to the records after one that has stopped at `end`.
+PositionComparison ComparePositions(const proto::TablePositions& end, const proto::TablePositions& start) {
+  const Positions ends = GetPositions(end);
+  const Positions starts = GetPositions(start);
+  if (std::ranges::none_of(starts, [&](const auto& entry) { return ends.contains(entry.first); })) return {};
+  const bool has_same_partitions = start.location_hash() == end.location_hash();
+  return {true, IsAhead(ends, starts, has_same_partitions), IsAhead(starts, ends, has_same_partitions)};
+}
+
+bool HasSameTables(const OutputBranch& earlier, const OutputBranch& current) {
+  return std::ranges::equal(earlier.tables, current.tables, {}, &proto::TablePositions::table_index,
+                            &proto::TablePositions::table_index);
+}
+
+bool StartsAtEnd(const OutputBranch& earlier, const OutputBranch& current) {
+  return HasSameTables(earlier, current) ||
+         std::ranges::equal(earlier.tables, current.tables, [](const auto& end, const auto& start) {
+           const PositionComparison comparison = ComparePositions(end, start);
+           return comparison.shares_partitions && !comparison.repeats_records && !comparison.omits_records;
+         });
+}
+
+// Whether `current` has gained, since `earlier`, a column that `other` has written from other positions.
+bool TakesOverColumn(const OutputBranch& current, const OutputBranch& earlier, const OutputBranch& other) {
+  return !StartsAtEnd(other, current) && std::ranges::any_of(current.column_fingerprints, [&](const auto& column) {
+    return std::ranges::count(earlier.column_fingerprints, column) == 0 &&
+           std::ranges::count(other.column_fingerprints, column) != 0;
+  });
+}
+
+void ApplyStatelessOperator(const LogicalNode& node, OutputBranch& branch) {
+  std::vector<std::string>& columns = branch.column_fingerprints;
+  FingerprintBuilder selection(branch.selection_fingerprint);
+  if (const auto* calc = std::get_if<CalcNode>(&node.operation)) {
+    if (calc->filter) branch.selection_fingerprint = selection.Add(ComputeFingerprint(*calc->filter, columns)).Finish();
+    std::vector<std::string> outputs;
+    outputs.reserve(calc->projections.size());
+    for (const ExpressionPtr& output : calc->projections) outputs.push_back(ComputeFingerprint(*output, columns));
+    columns = std::move(outputs);
+  } else if (const auto* unnest = std::get_if<UnnestNode>(&node.operation)) {
+    for (const int column : unnest->array_columns) selection.Add(columns.at(column));
+    branch.selection_fingerprint = selection.Add(unnest->is_outer).Finish();
+  } else if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) {
+    const WindowSpec& window = assign->window;
+    branch.selection_fingerprint = selection.Add(window.kind, window.size, window.step, window.offset).Finish();
+    columns.insert(columns.end(), {"window_start", "window_end", "window_time"});
+  }
+}
+
+}  // namespace
+
+proto::TablePositions EncodeTablePositions(const proto::PlanIdentity::Table& table,
+                                           const std::vector<PartitionInfo>& partitions,
+                                           const std::vector<int64_t>& positions) {
+  proto::TablePositions encoded;
+  encoded.set_table_index(table.table_index());
+  encoded.set_location_hash(table.location_hash());
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    const PartitionInfo& partition = partitions[index];
+    // A file's name is relative to its table, so only its size tells it from one of another directory.
+    encoded.add_partition_keys(ComputeChecksum(
+        IsLogPartition(partition) ? GetLogKey(partition) : fmt::format("{} {}", partition.name, partition.weight)));
+    encoded.add_positions(positions.at(index));
+  }
+  return encoded;
+}
+
+TablePositionList ListQueryPositions(const proto::Manifest& checkpoint, const proto::PlanIdentity& identity,
+                                     const proto::PlanIdentity::Query& query) {
+  TablePositionList tables;
+  for (const int table_index : std::set(query.source_indexes().begin(), query.source_indexes().end())) {
+    const bool is_ordered = std::ranges::count(query.unordered_source_indexes(), table_index) == 0;
+    const std::vector<PartitionInfo> partitions = GetPartitions(checkpoint, table_index);
+    std::vector<int64_t> positions;
+    positions.reserve(partitions.size());
+    for (const PartitionInfo& partition : partitions)
+      positions.push_back(IsLogPartition(partition) ? MakePosition(GetLogRange(partition).start_offset) : 0);
+    for (const proto::PartitionProgress& progress : checkpoint.progress()) {
+      if (progress.table_index() != table_index || progress.is_ordered() != is_ordered) continue;
+      int64_t& position = positions.at(progress.partition_index());
+      position = std::max(position, progress.position());
+    }
+    *tables.Add() = EncodeTablePositions(GetTable(identity, table_index), partitions, positions);
+  }
+  return tables;
+}
+
+void AppendOutputBranches(const LogicalNode* root, const TablePositionList& positions, const OutputBranch& prototype,
+                          OutputBranches& branches) {
+  if (root == nullptr) {
+    for (const proto::TablePositions& table : positions) branches.emplace_back(prototype).tables = {table};
+    return;
+  }
+  const auto* scan = std::get_if<ScanNode>(&root->operation);
+  if (scan == nullptr && !IsStateful(*root)) {
+    const size_t first_index = branches.size();
+    for (const LogicalNodePtr& input : root->inputs) AppendOutputBranches(input.get(), positions, prototype, branches);
+    for (OutputBranch& branch : std::span(branches).subspan(first_index)) ApplyStatelessOperator(*root, branch);
+    return;
+  }
+  OutputBranch& branch = branches.emplace_back(prototype);
+  for (const auto& [table_index, table] : ListScannedTables(*root)) {
+    const auto entry = std::ranges::find(positions, table_index, &proto::TablePositions::table_index);
+    LOCKSTEP_CHECK(entry != positions.end(), "the query has no positions in table '{}'", table->name);
+    branch.tables.push_back(*entry);
+  }
+  branch.selection_fingerprint = scan != nullptr ? "scan" : ComputeStateFingerprint(*root);
+  for (size_t index = 0; index < root->schema.size(); ++index) {
+    branch.column_fingerprints.push_back(scan != nullptr ? ComputeFieldFingerprint(*scan->table, scan->fields.at(index))
+                                                         : FingerprintBuilder("output").Add(index).Finish());
+  }
+}
+
+void EraseContinuedBranches(OutputBranches& earlier, OutputBranches& current) {
+  for (const bool must_be_equal : {true, false}) {
+    const OutputBranches changed = must_be_equal ? OutputBranches() : earlier;
+    std::erase_if(current, [&](const OutputBranch& branch) {
+      const auto continued = std::ranges::find_if(earlier, [&](const OutputBranch& end) {
+        if (end.selection_fingerprint != branch.selection_fingerprint || !StartsAtEnd(end, branch)) return false;
+        if (must_be_equal) return end.column_fingerprints == branch.column_fingerprints;
+        return std::ranges::none_of(changed, [&](const auto& other) { return TakesOverColumn(branch, end, other); });
+      });
+      if (continued == earlier.end()) return false;
+      earlier.erase(continued);
+      return true;
+    });
+  }
+}
+
+void CheckBranchPositions(const LogicalPlan& plan, const OutputBranches& earlier, const OutputBranches& current,
+                          std::string_view remedy) {
+  const auto check_pair = [&](const OutputBranch& ended, const OutputBranch& branch) {
+    for (const proto::TablePositions& start : branch.tables) {
+      const TableDefinition& table = *plan.tables.at(start.table_index());
+      for (const proto::TablePositions& end : ended.tables) {
+        if (end.table_index() == start.table_index() || !GetConnectorTraits(table).has_location) continue;
+        const PositionComparison comparison = ComparePositions(end, start);
+        if (!comparison.repeats_records && (!comparison.omits_records || ended.may_leave_gap)) continue;
+        throw PlanError(branch.query->location,
+                        "this query would {} records in '{}', because table '{}' has other positions than the table "
+                        "from which an earlier query has written them. {}",
+                        comparison.repeats_records ? "repeat" : "omit", branch.query->sink->name, table.name, remedy);
+      }
+    }
+  };
+  for (const OutputBranch& branch : current) {
+    for (const OutputBranch& ended : earlier) {
+      if (!HasSameTables(ended, branch)) check_pair(ended, branch);
+    }
+  }
+}
+
+}  // namespace lockstep
