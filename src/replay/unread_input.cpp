@@ -6,7 +6,6 @@
 #include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
 #include "plan/lookback.h"
-#include "plan/result_bounds.h"
 #include "reference/driver/table_reader.h"
 #include "replay/range_scan.h"
 
@@ -23,8 +22,9 @@ struct SearchResult {
 };
 
 // `max_event_time` is the greatest that the earlier job needed.
-void SearchTable(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions,
-                 int64_t max_event_time, SearchResult& result) {
+void SearchTable(const TableDefinition& table, const Source& source, const UnreadTable& unread, int64_t max_event_time,
+                 SearchResult& result) {
+  const std::vector<PartitionInfo>& partitions = unread.partitions;
   const std::vector<OffsetRange> retained_ranges = source.GetRetention()->ListRetainedRanges(partitions);
   std::vector<int64_t> unread_offsets;
   std::map<int, OffsetRange> ranges;
@@ -33,7 +33,6 @@ void SearchTable(const TableDefinition& table, const Source& source, const std::
     ranges[index] = {std::max(unread_offsets.back() - kWatermarkOffsetCount, retained_ranges[index].begin),
                      retained_ranges[index].end};
   }
-  const int64_t watermark_delay_ms = FindMaxWatermarkDelay(table).value_or(0);
   TableReader reader(table, source, {});
   std::set<std::string> passed_partition_names;
   ScanOffsetRanges(source, partitions, ranges, /*thread_count=*/1, [&](const RecordChunk& chunk) {
@@ -50,7 +49,7 @@ void SearchTable(const TableDefinition& table, const Source& source, const std::
                         table.name, partitions[chunk.partition_index].name, offset);
         return false;
       }
-      if (*event_time - watermark_delay_ms >= max_event_time) {
+      if (*event_time - unread.watermark_delay_ms >= max_event_time) {
         passed_partition_names.insert(partitions[chunk.partition_index].name);
         return false;
       }
@@ -76,7 +75,7 @@ std::optional<std::string> FindUnreadInput(const LogicalPlan& plan, const JobCon
   SearchResult result;
   for (const UnreadTable& unread : tables) {
     const TableDefinition& table = *plan.tables[unread.table_index];
-    SearchTable(table, *connectors.sources.at(unread.table_index), unread.partitions,
+    SearchTable(table, *connectors.sources.at(unread.table_index), unread,
                 ComputeBoundaryWatermark(table, plan.window_end_bounds.after) + unread.lookahead_ms, result);
     if (result.unread_record) return result.unread_record;
   }

@@ -15,6 +15,7 @@ struct UnreadTable {
   int table_index = 0;                    // Of the plan that reads it now.
   std::vector<PartitionInfo> partitions;  // They start at the earlier job's positions.
   int64_t lookahead_ms = 0;               // The greatest ComputeLookahead of the earlier job's queries.
+  int64_t watermark_delay_ms = 0;         // Of the earlier job's table, which decides what is late for its windows.
 };
 
 // Describes a record of `tables` that is not late and can affect a window up to the plan's 'lockstep.window-end.after',

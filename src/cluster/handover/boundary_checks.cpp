@@ -87,7 +87,8 @@ class BoundaryHandover {
         CheckLogsAreIntact(*plan_.connectors.sources.at(table_index), partitions);
         tables.push_back({table_index, std::move(partitions),
                           earlier_plan_ ? FindMaxLookahead(*earlier_plan_, earlier_index)
-                                        : FindMaxLookahead(plan_.logical_plan, table_index)});
+                                        : FindMaxLookahead(plan_.logical_plan, table_index),
+                          FindWatermarkDelay(earlier_index, table_index)});
       }
     }
     if (const std::optional<std::string> cause = FindUnreadInput(plan_.logical_plan, plan_.connectors, tables))
@@ -191,6 +192,12 @@ class BoundaryHandover {
         starts.push_back(SelectLogRange(partitions[index], offset, offset + 1));
     }
     if (const std::optional<std::string> cause = FindUnreadableStart(source, starts)) RefusePartialWindows(*cause);
+  }
+
+  // The successor's delay stands in if the predecessor's WATERMARK has none, or release 0.1.0 has not stored it.
+  int64_t FindWatermarkDelay(int earlier_index, int table_index) const {
+    const Identity::Table& earlier = GetTable(predecessor_.identity(), earlier_index);
+    return (earlier.has_max_watermark_delay_ms() ? earlier : GetTable(identity_, table_index)).max_watermark_delay_ms();
   }
 
   static int64_t FindMaxLookahead(const LogicalPlan& plan, int table_index) {

@@ -162,3 +162,23 @@ def test_a_successor_at_a_boundary_waits_for_a_lagging_partition(is_quiet, kafka
     else:
         topic.produce_seconds(range(25, 40), partition=1)
         assert "unread record at offset 25" in run_in_sequence(tmp_path, 1, sql, REFUSED_STATUS)
+
+
+@pytest.mark.parametrize(("delay", "next_delay"), [(30, 1), (1, 30)])
+def test_the_watermark_delay_of_the_predecessor_decides_which_records_are_late(
+    delay, next_delay, kafka, driver, tmp_path
+):
+    topic = EventTopic(kafka, driver)
+
+    def format_job(directory_name, delay_seconds):
+        return format_windows(topic, directory_name).replace("'1' SECOND", f"'{delay_seconds}' SECOND")
+
+    topic.produce_seconds(range(33))
+    run_in_sequence(tmp_path, 0, UNTIL + format_job("first", delay))
+    topic.produce_seconds([*range(25, 30), *range(33, 70)])
+    sql = AFTER + format_job("next", next_delay)
+    if delay == 30:
+        assert "unread record at offset 33" in run_in_sequence(tmp_path, 1, sql, REFUSED_STATUS)
+    else:
+        run_in_sequence(tmp_path, 1, sql)
+        assert read_totals(tmp_path, "next") == dict.fromkeys(range(30, 70, 10), 10)
