@@ -28,5 +28,21 @@ records, and `verify --from` still replays such a query from its start unless th
 **Tests.** `tests/reference/lookback_test.cpp` runs 11 queries with and without the older records, at random boundaries and across both clock changes.
 `tests/integration/cutover/test_cutover_lookback.py` covers the commands.
 
-**Still open.** The search misses an older record whose event time is far in the future. Kafka indexes only its own timestamps, so nothing short of reading every retained record before the start finds one.
-That takes as long as the start at `earliest-offset` that the cutover avoids, and would block the admission for it. `test_a_cutover_finds_an_old_record_with_a_future_event_time` is expected to fail.
+## Outliers long before the start
+
+The search missed an older record whose event time is far ahead of those that follow it. Kafka indexes only its own timestamps, so nothing short of reading every retained record before the start finds one.
+A cutover now does that once the first search has passed, so a start that is simply too late is still refused at once. It reads forward, since retention deletes the oldest segments meanwhile, and skips
+undecodable records, which an old schema leaves and which belong to no window.
+
+| Option | Verdict |
+|---|---|
+| Stop at `scan.history.horizon` | Not built. Every deduplication needs that option, and it says nothing about outliers. |
+| Read everything for an edit too | Not built. A live edit repeats its checks while the job is held, and ends after 45 s, so no query could be added over a large topic. It reads 2^22 more offsets. |
+| Refuse an edit beyond that | Not built: adding a query to a job that started at `latest-offset` is ordinary. |
+
+**Cost.** The admission of a cutover reads and decodes the retained topic before its start, on up to 8 threads; `scan.history.trust-start` omits that. An edit over a late table can hold its job for 4 million more records.
+
+**Still open.** An edit misses an outlier that is more than 4 million offsets before a late start, or before the start of a partition of which the job has read 1,024 rows. No search finds an expired one.
+
+**Tests.** `test_a_cutover_finds_an_old_record_with_a_future_event_time`, `test_the_search_for_outliers_passes_old_malformed_records`, and `test_an_added_query_follows_an_outlier_long_before_a_late_start`.
+`test_an_added_query_follows_an_outlier_before_the_start_of_a_busy_table` is expected to fail.

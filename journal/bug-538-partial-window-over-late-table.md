@@ -21,3 +21,16 @@ still exist or its sink has had another query, since no window is then known to 
 partial window, and its sink gets a gap to acknowledge. The search shares [bug 406](bug-406-cutover-lookback.md).
 
 **Tests.** `tests/integration/job_changes/test_table_copies.py`.
+
+## Stragglers as the only evidence
+
+**How it showed.** A table had read one straggler since its late start, and a malformed record preceded that start. A switch to the table lost a window's first records.
+
+**Cause.** If the search gave no bound, its whole result was dropped in favour of the rows that the job had read, however few. A single retained straggler also counted as a bound for the expired records.
+
+**Fix.** That fallback is deleted, and each of its three cases has its own evidence. A malformed record is skipped, and the others give the bound. A record far in the future refuses the edit, as for an unread table. Expired
+records need 16 rows, or another table that has read them; without either, nothing bounds them and the edit is refused.
+
+**Cost.** An edit over a topic with expired records and fewer than 16 rows needs `scan.history.trust-start`, unless another table has read them.
+
+**Tests.** `straggler_after_malformed_record` and `test_stragglers_do_not_bound_the_records_before_a_late_start` in `test_table_copies.py`.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "connectors/kafka/protocol/metadata.h"
+#include "connectors/kafka/source/kafka_chunk.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "connectors/kafka/source/kafka_skips.h"
 #include "plan/connector_traits.h"
@@ -30,6 +31,17 @@ PartitionInfo ContinueLogPartition(const PartitionInfo& partition, const ReadPos
   KafkaPartition remaining = stored.WithStartOffset(next.offset);
   remaining.continued_epoch = next.previous_epoch;
   return remaining.ToInfo();
+}
+
+std::unique_ptr<RecordChunk> SelectLogRecord(const RecordChunk& chunk, size_t index) {
+  const auto& messages = static_cast<const KafkaChunk&>(chunk);
+  auto selected = std::make_unique<KafkaChunk>();
+  selected->partition_index = chunk.partition_index;
+  selected->partition = messages.partition;
+  selected->records = {chunk.records.at(index)};
+  if (!chunk.append_timestamps.empty()) selected->append_timestamps = {chunk.append_timestamps.at(index)};
+  if (!messages.details.empty()) selected->details = {messages.details.at(index)};
+  return selected;
 }
 
 std::string GetTopicKey(const PartitionInfo& partition) {

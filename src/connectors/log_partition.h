@@ -23,6 +23,9 @@ PartitionInfo SelectLogRange(const PartitionInfo& partition, int64_t start_offse
 // fails if the log before that position has been truncated since.
 PartitionInfo ContinueLogPartition(const PartitionInfo& partition, const ReadPosition& position);
 
+// Returns a chunk with only the record of `chunk` at `index`. `chunk` must outlive it.
+std::unique_ptr<RecordChunk> SelectLogRecord(const RecordChunk& chunk, size_t index);
+
 // Equal for the partitions of one topic, and different for a recreated topic or one of another cluster.
 std::string GetTopicKey(const PartitionInfo& partition);
 

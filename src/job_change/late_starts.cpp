@@ -69,33 +69,42 @@ const std::optional<OmittedRows>& LateStarts::FindOmittedRows(const TableDefinit
   if (!is_new || !ChecksStartOffsets(table, source)) return entry->second;
   if (IsUnread(checkpoint_, table_index)) {
     new_listings_[table_index] = ListSourceStart(plan_, checkpoint_, table_index);
-    return entry->second = SearchPartitions(table, new_listings_[table_index]);
+    return entry->second = SearchPartitions(table, new_listings_[table_index], /*read_row_count=*/0);
   }
   std::vector<PartitionInfo> partitions = GetPartitions(checkpoint_, table_index);
+  uint64_t read_row_count = 0;
   for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
-    if (progress.table_index() == table_index && progress.is_ordered() && progress.row_count() >= kBoundingRowCount)
-      partitions.at(progress.partition_index()) = {};
+    if (progress.table_index() != table_index || !progress.is_ordered()) continue;
+    read_row_count += progress.row_count();
+    if (progress.row_count() >= kBoundingRowCount) partitions.at(progress.partition_index()) = {};
   }
   std::erase_if(partitions, [](const PartitionInfo& partition) { return partition.descriptor.empty(); });
-  entry->second = SearchPartitions(table, partitions);
-  // If those records give no bound, the rows that the job has read from this table do, as for its other queries.
-  if (entry->second && IsFarFuture(entry->second->max_event_time) &&
-      FindMaxEventTime(checkpoint_, checkpoint_.spec(), table_index)) {
-    entry->second.reset();
-  }
-  return entry->second;
+  return entry->second = SearchPartitions(table, partitions, read_row_count);
 }
 
+// The rows that the job has read never replace the search, since all of them may be stragglers. They only show that the
+// table's definition fits the topic, and count as evidence for the deleted records.
 std::optional<OmittedRows> LateStarts::SearchPartitions(const TableDefinition& table,
-                                                        const std::vector<PartitionInfo>& partitions) const {
-  std::optional<OmittedRows> rows =
-      FindLatestOmittedRows(table, *plan_.connectors.sources.at(table.table_index), partitions);
+                                                        const std::vector<PartitionInfo>& partitions,
+                                                        uint64_t read_row_count) const {
+  std::optional<OmittedRows> rows = FindLatestOmittedRows(table, *plan_.connectors.sources.at(table.table_index),
+                                                          partitions, /*skips_malformed_records=*/read_row_count > 0);
   if (!rows) return rows;
-  for (const int index : rows->empty_partition_indexes) {
+  uint64_t leading_row_count = 0;
+  for (const auto& [index, row_count] : rows->leading_row_counts) leading_row_count += row_count;
+  for (const auto& [index, row_count] : rows->leading_row_counts) {
+    if (row_count == kLeadingRowCount) continue;
     const int64_t bound = BoundByOtherTables(table, partitions[index]);
+    // With the first rows of other partitions, one without a row could be far ahead.
+    const uint64_t evidence_row_count = std::max(read_row_count, row_count > 0 ? leading_row_count : 0);
+    if (bound == kMaxWatermark && evidence_row_count >= kLeadingRowCount) continue;
     rows->max_event_time = std::max(rows->max_event_time, bound);
-    if (bound == kMaxWatermark)
-      rows->description = fmt::format("the broker has deleted all those of partition {}", partitions[index].name);
+    if (bound != kMaxWatermark) continue;
+    rows->description =
+        row_count == 0
+            ? fmt::format("the broker has deleted all those of partition {}", partitions[index].name)
+            : fmt::format("the broker has deleted some of partition {}, and its {} remaining rows may all be late",
+                          partitions[index].name, row_count);
   }
   return rows;
 }
@@ -113,9 +122,10 @@ int64_t LateStarts::BoundByOtherTables(const TableDefinition& table, const Parti
         continue;
       const PartitionInfo& log = others.at(progress.partition_index());
       const int64_t watermark = GetMaxWatermark(progress);
-      if (IsLogPartition(log) && GetLogKey(log) == GetLogKey(partition) &&
-          GetOffset(progress.position()) >= GetLogRange(partition).start_offset && watermark != kMinWatermark &&
-          watermark != kMaxWatermark) {
+      if (!IsLogPartition(log) || GetLogKey(log) != GetLogKey(partition)) continue;
+      const int64_t start_offset = GetLogRange(partition).start_offset;
+      if (GetLogRange(log).start_offset < start_offset && GetOffset(progress.position()) >= start_offset &&
+          watermark != kMinWatermark && watermark != kMaxWatermark) {
         bound = std::min(bound, watermark + other.max_watermark_delay_ms());
       }
     }

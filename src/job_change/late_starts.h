@@ -30,7 +30,8 @@ class LateStarts {
   const std::optional<OmittedRows>& FindOmittedRows(const TableDefinition& table);
 
   std::optional<OmittedRows> SearchPartitions(const TableDefinition& table,
-                                              const std::vector<PartitionInfo>& partitions) const;
+                                              const std::vector<PartitionInfo>& partitions,
+                                              uint64_t read_row_count) const;
   int64_t BoundByOtherTables(const TableDefinition& table, const PartitionInfo& partition) const;
 
   const PhysicalPlan& plan_;

@@ -100,7 +100,8 @@ std::map<int, std::vector<PartitionInfo>> CheckInputStarts(const LogicalPlan& pl
       if (!is_cutover) {
         CheckBackfillStart(table, connectors, partitions);
       } else if (const auto omitted =
-                     FindOmittedInput(table, source, partitions, cutover_event_times.at(table_index))) {
+                     FindOmittedInput(table, source, partitions, cutover_event_times.at(table_index),
+                                      manifest.checkpoint_id() == 0 ? SearchDepth::kWholeLog : SearchDepth::kEdit)) {
         throw PlanError(table.location, "with 'lockstep.window-end.after', {}. {}", omitted->cause, omitted->remedy);
       }
     }
@@ -144,7 +145,8 @@ void PinReplayStarts(const LogicalPlan& plan, const JobConnectors& connectors, p
     const Source& source = *connectors.sources.at(table_index);
     if (!source.GetRetention()) continue;
     const std::vector<PartitionInfo> partitions = FindOrListPartitions(table, connectors, manifest);
-    if (const std::optional<OmittedInput> omitted = FindOmittedInput(table, source, partitions, min_time))
+    if (const std::optional<OmittedInput> omitted =
+            FindOmittedInput(table, source, partitions, min_time, SearchDepth::kEdit))
       throw PlanError(table.location, "the new version would lack records: {}. {}", omitted->cause, omitted->remedy);
     SetPartitions(manifest, table_index, partitions);
   }

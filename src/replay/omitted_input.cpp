@@ -1,7 +1,11 @@
 #include "replay/omitted_input.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
@@ -16,7 +20,8 @@ namespace lockstep {
 namespace {
 
 constexpr int64_t kFirstBlockOffsetCount = 1024;
-constexpr size_t kLeadingRowCount = 16;
+constexpr int64_t kEditOffsetCount = int64_t{1} << 22;
+constexpr int kScanThreadCount = 8;
 
 struct TimedRow {
   int64_t offset = 0;
@@ -26,11 +31,14 @@ struct TimedRow {
 
 class OmittedInputSearch {
  public:
-  OmittedInputSearch(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions)
+  OmittedInputSearch(const TableDefinition& table, const Source& source, const std::vector<PartitionInfo>& partitions,
+                     SearchDepth depth, bool skips_malformed_records)
       : table_(table),
         source_(source),
         partitions_(partitions),
         watermark_delay_ms_(FindMaxWatermarkDelay(table).value_or(0)),
+        depth_(depth),
+        malformed_record_budget_(skips_malformed_records ? kFirstBlockOffsetCount : 0),
         retained_ranges_(source.GetRetention()->ListRetainedRanges(partitions)),
         reader_(table, source, {}) {}
 
@@ -42,28 +50,35 @@ class OmittedInputSearch {
       omitted = DescribeOmittedRow(partition_index, row);
       return false;
     });
-    return omitted ? omitted : FindExpiredInput(exhausted_logs);
+    if (!omitted) omitted = FindExpiredInput(exhausted_logs);
+    if (omitted) return omitted;
+    for (const auto& [index, row] : FindLatestEarlierRows()) {
+      if (row.event_time >= min_event_time_) return DescribeOmittedRow(index, row);
+    }
+    return std::nullopt;
   }
 
   std::optional<OmittedRows> FindLatestRow(std::map<int, int64_t> end_offsets) {
     min_event_time_ = kMinWatermark / 2;
     std::optional<OmittedRows> omitted;
-    const auto exhausted_logs = SearchBefore(std::move(end_offsets), [&](int partition_index, const TimedRow& row) {
+    const auto accept_row = [&](int partition_index, const TimedRow& row) {
       omitted = {row.event_time, /*is_retained=*/true, DescribeRow(partition_index, row)};
       min_event_time_ = row.event_time + 1;
       return true;
-    });
+    };
+    const auto exhausted_logs = SearchBefore(std::move(end_offsets), accept_row);
     std::map<int, std::vector<TimedRow>> leading_rows = ReadLeadingRows(exhausted_logs);
+    for (const auto& [index, row] : FindLatestEarlierRows()) {
+      if (row.event_time >= min_event_time_) accept_row(index, row);
+    }
     for (const auto& [index, log] : exhausted_logs) {
       if (!omitted) {
         omitted = {.description = fmt::format("the broker has deleted those of partition {} before offset {}",
                                               partitions_[index].name, log.begin)};
       }
-      if (leading_rows[index].empty()) {
-        omitted->empty_partition_indexes.push_back(index);
-      } else {
+      omitted->leading_row_counts[index] = std::min(leading_rows[index].size(), kLeadingRowCount);
+      if (!leading_rows[index].empty())
         omitted->max_event_time = std::max(omitted->max_event_time, BoundDeletedRows(leading_rows[index]));
-      }
     }
     return omitted;
   }
@@ -102,13 +117,52 @@ class OmittedInputSearch {
           if (block.begin > 0) exhausted_logs[index] = retained_ranges_[index];
         } else if (latest == latest_rows.end() || latest->second.event_time >= GetMinWatermark()) {
           end_offsets[index] = block.begin;
+        } else {
+          unsearched_end_offsets_[index] = block.begin;
         }
       }
     }
     return exhausted_logs;
   }
 
+  // Follows SearchBefore, and returns the latest row that each partition has before those that it has read. An old
+  // record may have another schema, and one without an event time belongs to no window.
+  std::map<int, TimedRow> FindLatestEarlierRows() {
+    if (depth_ == SearchDepth::kNearStart || unsearched_end_offsets_.empty()) return {};
+    retained_ranges_ = source_.GetRetention()->ListRetainedRanges(partitions_);
+    std::map<int, OffsetRange> ranges;
+    int64_t offset_count = 0;
+    for (const auto& [index, end] : unsearched_end_offsets_) {
+      int64_t begin = std::min(retained_ranges_[index].begin, end);
+      if (depth_ == SearchDepth::kEdit)
+        begin = std::max(begin, end - kEditOffsetCount / std::ssize(unsearched_end_offsets_));
+      ranges[index] = {begin, end};
+      offset_count += end - begin;
+    }
+    if (offset_count > kEditOffsetCount) {
+      spdlog::warn(
+          "table '{}' starts early enough unless a timestamp outlier is among its {} earlier offsets, which are read "
+          "now. Its option '{}' omits this check",
+          table_.name, offset_count, kTrustStartKey);
+    }
+    malformed_record_budget_ = INT64_MAX;
+    return FindLatestRows(ranges);
+  }
+
+  // Thread-safe.
   std::vector<TimedRow> DecodeRows(const RecordChunk& chunk) {
+    try {
+      return DecodeValidRows(chunk);
+    } catch (const JobError&) {
+      if (chunk.records.size() <= 1 && malformed_record_budget_-- <= 0) throw;
+    }
+    std::vector<TimedRow> rows;
+    for (size_t index = 0; chunk.records.size() > 1 && index < chunk.records.size(); ++index)
+      std::ranges::copy(DecodeRows(*SelectLogRecord(chunk, index)), std::back_inserter(rows));
+    return rows;
+  }
+
+  std::vector<TimedRow> DecodeValidRows(const RecordChunk& chunk) {
     const SampledRows decoded = reader_.DecodeChunk(chunk);
     std::vector<TimedRow> rows;
     for (size_t index = 0; index < decoded.entries.size(); ++index) {
@@ -125,11 +179,14 @@ class OmittedInputSearch {
   // Returns the row with the greatest event time of each block that has one.
   std::map<int, TimedRow> FindLatestRows(const std::map<int, OffsetRange>& blocks) {
     std::map<int, TimedRow> latest_rows;
-    ScanOffsetRanges(source_, partitions_, blocks, /*thread_count=*/1, [&](const RecordChunk& chunk) {
-      for (const TimedRow& row : DecodeRows(chunk)) {
-        TimedRow& latest = latest_rows.try_emplace(chunk.partition_index, row).first->second;
-        if (row.event_time > latest.event_time) latest = row;
-      }
+    std::mutex mutex;  // Guards `latest_rows`.
+    ScanOffsetRanges(source_, partitions_, blocks, kScanThreadCount, [&](const RecordChunk& chunk) {
+      const std::vector<TimedRow> rows = DecodeRows(chunk);
+      if (rows.empty()) return true;
+      const TimedRow& row = *std::ranges::max_element(rows, {}, &TimedRow::event_time);
+      const std::lock_guard lock(mutex);
+      TimedRow& latest = latest_rows.try_emplace(chunk.partition_index, row).first->second;
+      if (row.event_time > latest.event_time) latest = row;
       return true;
     });
     return latest_rows;
@@ -195,7 +252,10 @@ class OmittedInputSearch {
   const Source& source_;
   const std::vector<PartitionInfo>& partitions_;
   const int64_t watermark_delay_ms_;
-  int64_t min_event_time_ = 0;  // Of the rows that are searched for.
+  const SearchDepth depth_;
+  std::atomic<int64_t> malformed_record_budget_;   // How many more are skipped.
+  int64_t min_event_time_ = 0;                     // Of the rows that are searched for.
+  std::map<int, int64_t> unsearched_end_offsets_;  // Of the logs whose start SearchBefore has not reached.
   std::vector<OffsetRange> retained_ranges_;
   TableReader reader_;
 };
@@ -217,18 +277,21 @@ bool ChecksStartOffsets(const TableDefinition& table, const Source& source) {
 }
 
 std::optional<OmittedRows> FindLatestOmittedRows(const TableDefinition& table, const Source& source,
-                                                 const std::vector<PartitionInfo>& partitions) {
+                                                 const std::vector<PartitionInfo>& partitions,
+                                                 bool skips_malformed_records) {
   std::map<int, int64_t> start_offsets = ListLateStarts(partitions);
   if (start_offsets.empty()) return std::nullopt;
   try {
-    return OmittedInputSearch(table, source, partitions).FindLatestRow(std::move(start_offsets));
+    return OmittedInputSearch(table, source, partitions, SearchDepth::kEdit, skips_malformed_records)
+        .FindLatestRow(std::move(start_offsets));
   } catch (const JobError& error) {
     return OmittedRows{kMaxWatermark, /*is_retained=*/true, fmt::format("they cannot be checked: {}", error.what())};
   }
 }
 
 std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
-                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time) {
+                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time,
+                                             SearchDepth depth) {
   if (!ChecksStartOffsets(table, source)) return {};
   std::map<int, int64_t> start_offsets = ListLateStarts(partitions);
   if (start_offsets.empty()) return std::nullopt;
@@ -242,7 +305,8 @@ std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const
         "between duplicates, or the age of the oldest version in use"};
   }
   try {
-    return OmittedInputSearch(table, source, partitions).FindRequiredRow(std::move(start_offsets), min_event_time);
+    return OmittedInputSearch(table, source, partitions, depth, /*skips_malformed_records=*/false)
+        .FindRequiredRow(std::move(start_offsets), min_event_time);
   } catch (const JobError& error) {
     return OmittedInput{
         fmt::format("the records around the start of table '{}' cannot be checked: {}", table.name, error.what()),

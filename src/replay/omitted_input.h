@@ -19,25 +19,39 @@ struct OmittedInput {
 };
 
 struct OmittedRows {
-  int64_t max_event_time = kMinWatermark;    // kMaxWatermark if the records cannot be read.
-  bool is_retained = false;                  // Otherwise the broker has deleted all of them.
-  std::string description;                   // Of the latest one.
-  std::vector<int> empty_partition_indexes;  // Their logs have no row by which to bound the deleted ones.
+  int64_t max_event_time = kMinWatermark;  // kMaxWatermark if the records cannot be read.
+  bool is_retained = false;                // Otherwise the broker has deleted all of them.
+  std::string description;                 // Of the latest one.
+  // By the index of each partition with deleted records: how many of its first rows bound them, up to kLeadingRowCount.
+  std::map<int, size_t> leading_row_counts;
+};
+
+// So many consecutive rows are taken to include a punctual one.
+inline constexpr size_t kLeadingRowCount = 16;
+
+// A search first goes back until 1,024 consecutive offsets have only rows that a required record would have made late.
+// Only a timestamp outlier can precede those, and Kafka has no index that finds one.
+enum class SearchDepth : uint8_t {
+  kNearStart,
+  kEdit,      // Also the 2^22 offsets before those, since a live edit holds its job and has a timeout.
+  kWholeLog,  // Also every other retained record.
 };
 
 // False for another connector, and for a table without an event time or with kTrustStartKey.
 bool ChecksStartOffsets(const TableDefinition& table, const Source& source);
 
-// Bounds the event times of the records before the start of `partitions`, if there are any. It reads back as
-// FindOmittedInput does. The first retained rows and the watermark delay bound the deleted ones.
+// Bounds the event times of the records before the start of `partitions`, if there are any, with SearchDepth::kEdit.
+// The first retained rows and the watermark delay bound the deleted ones. With `skips_malformed_records`, a few records
+// near the start need not have an event time that can be decoded.
 std::optional<OmittedRows> FindLatestOmittedRows(const TableDefinition& table, const Source& source,
-                                                 const std::vector<PartitionInfo>& partitions);
+                                                 const std::vector<PartitionInfo>& partitions,
+                                                 bool skips_malformed_records);
 
 // Looks for records before the start of `partitions` with an event time of at least `min_event_time`, which is
-// kMinWatermark if every record is needed. It reads back until 1,024 consecutive offsets have only rows that such a
-// record would have made late. Returns nothing unless ChecksStartOffsets.
+// kMinWatermark if every record is needed. Returns nothing unless ChecksStartOffsets.
 std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
-                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time);
+                                             const std::vector<PartitionInfo>& partitions, int64_t min_event_time,
+                                             SearchDepth depth = SearchDepth::kNearStart);
 
 // Returns by table index the least event time that the queries with `query_indexes` need for the windows after the
 // plan's 'lockstep.window-end.after'. It is empty without that setting.

@@ -7,7 +7,6 @@ from cutover_jobs import COLUMNS, DIFFERENT_STATUS, SESSIONS, WINDOWS, add_setti
 from event_jobs import EVENT_COLUMNS, format_event, verify_job
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, get_table_options, read_file_rows, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from replay_jobs import get_timestamp, produce_events
 from server_process import wait_until
@@ -109,7 +108,6 @@ def test_the_event_time_decides_and_not_the_kafka_timestamp(write_cutover, drive
     assert "the record at offset 1 " in run_job(tmp_path, REFUSED_STATUS).stderr
 
 
-@mark_known_bug(406)
 def test_a_cutover_finds_an_old_record_with_a_future_event_time(write_cutover, driver, topic, tmp_path):
     """The record of second 65 is followed by more than one block of records that it would make late."""
     seconds = [65, *[10] * 1500]
@@ -117,6 +115,19 @@ def test_a_cutover_finds_an_old_record_with_a_future_event_time(write_cutover, d
     produce_events(driver, topic, [(61, 0)])
     write_cutover(WINDOWS, 30)
     assert "the record at offset 0 " in run_job(tmp_path, REFUSED_STATUS).stderr
+
+
+@pytest.mark.parametrize("has_outlier", [False, True])
+def test_the_search_for_outliers_passes_old_malformed_records(has_outlier, write_cutover, driver, topic, tmp_path):
+    payloads = ["hello", format_event(65 if has_outlier else 10), "{", *[format_event(10)] * 1500]
+    driver.produce(topic, [Message(payload, timestamp=get_timestamp(10)) for payload in payloads])
+    produce_events(driver, topic, [(61, 0)])
+    write_cutover(WINDOWS, 30)
+    if has_outlier:
+        assert "the record at offset 1 " in run_job(tmp_path, REFUSED_STATUS).stderr
+    else:
+        run_job(tmp_path)
+        assert read_file_rows(tmp_path) == [make_row(60, 70, 0, 1)]
 
 
 @pytest.mark.parametrize(

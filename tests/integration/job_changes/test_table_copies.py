@@ -144,7 +144,7 @@ def count_read_records(directory, table_name):
 
 @pytest.mark.parametrize(
     ("old_seconds", "has_malformed_record"),
-    [([], False), ([5], False), pytest.param([5], True, marks=mark_known_bug(538))],
+    [([], False), ([5], False), ([5], True)],
     ids=["no_row", "straggler", "straggler_after_malformed_record"],
 )
 def test_a_switch_to_a_late_table_with_positions_keeps_each_window_whole(
@@ -179,3 +179,40 @@ def test_a_switch_to_a_late_table_with_positions_keeps_each_window_whole(
     topic.produce_seconds(range(27, 70))
     run_until_window(tmp_path, format_job("events_copy"), "totals", 40)
     assert read_totals(tmp_path, "totals") == dict.fromkeys(range(0, 50, 10), 10)
+
+
+@pytest.mark.parametrize("earlier_record", ["expired", "far_future"])
+def test_stragglers_do_not_bound_the_records_before_a_late_start(earlier_record, topic, driver, tmp_path):
+    if earlier_record == "far_future":
+        topic.produce_seconds([500 * 365 * 24 * 3600])
+    sql = topic.declare_table(options=LATEST) + declare_sink("totals") + format_insert("totals")
+    (tmp_path / "job.sql").write_text(sql)
+    with ObservedJob(tmp_path) as job:
+        job.wait_for_checkpoints(1)
+        topic.produce_seconds([5])
+        job.wait_until(lambda: count_read_records(tmp_path, "events") == 1, "the straggler")
+        job.stop()
+    if earlier_record == "expired":
+        driver.delete_records(topic.name, 0, 27)
+    query = declare_sink("added") + format_insert("added")
+    assert "could be partial" in preview_edit(tmp_path, sql + query, expected_status=REFUSED_STATUS)
+    trusted_sql = sql.replace("'latest-offset'", "'latest-offset', 'scan.history.trust-start' = 'true'")
+    assert "'totals' is unchanged" in preview_edit(tmp_path, trusted_sql + query)
+
+
+def test_an_added_query_follows_an_outlier_long_before_a_late_start(topic, tmp_path):
+    sql = start_window_job(topic, tmp_path)
+    topic.produce_seconds([45, *[27] * 3500])
+    sql += topic.declare_table("events_copy", LATEST) + declare_sink("added") + format_insert("added", "events_copy")
+    assert "no window that starts before 2024-01-01 00:00:45.001" in preview_edit(tmp_path, sql)
+
+
+@pytest.mark.parametrize("row_count", [20, pytest.param(1100, marks=mark_known_bug(406))])
+def test_an_added_query_follows_an_outlier_before_the_start_of_a_busy_table(row_count, topic, tmp_path):
+    topic.produce_seconds([45, *[27] * row_count])
+    start = {"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": "partition:0,offset:28"}
+    sql = topic.declare_table(options=start) + declare_sink("totals") + format_insert("totals")
+    topic.produce_seconds([32])
+    run_until_window(tmp_path, sql, "totals", 20)
+    report = preview_edit(tmp_path, sql + declare_sink("added") + format_insert("added"))
+    assert "no window that starts before 2024-01-01 00:00:45.001" in report
