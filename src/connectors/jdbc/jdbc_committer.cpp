@@ -1,5 +1,6 @@
 #include "connectors/jdbc/jdbc_committer.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -39,6 +40,23 @@ std::vector<std::string> SplitIntoParts(std::vector<std::string> segments, size_
   return parts;
 }
 
+// An updating query stages every change, so that an earlier one can take the place of a skipped row. The server needs
+// only the last line of each key.
+std::string SelectLastRows(const std::vector<int>& key_columns, std::string_view lines) {
+  absl::flat_hash_map<std::string, size_t> row_indexes;  // By key.
+  std::vector<std::string_view> rows;
+  ForEachStagedLine(lines, [&](std::string_view line) {
+    const auto [entry, is_new] = row_indexes.try_emplace(ExtractPrimaryKey(key_columns, line), rows.size());
+    if (!is_new) rows[std::exchange(entry->second, rows.size())] = {};
+    rows.push_back(line);
+  });
+  std::string last_lines;
+  for (const std::string_view row : rows) {
+    if (row.data() != nullptr) last_lines.append(row).push_back('\n');
+  }
+  return last_lines;
+}
+
 // `writer` is a PublisherOptions or a CompletenessMarker.
 void CheckHistory(const JdbcSinkOptions& sink, const MarkerRow& row, const auto& writer) {
   const bool is_ancestor = writer.history.ContainsCheckpoint(row.last_checkpoint);
@@ -73,7 +91,7 @@ class JdbcPublisher final : public SinkPublisher {
       const bool is_divisible = unit.has_partition_keys || sink_->key_columns.empty();
       if (is_divisible) parts = SplitIntoParts(std::move(parts), byte_count, unit.has_partition_keys);
       const bool has_keys = !sink_->key_columns.empty();
-      if (!allows_concurrency && parts.size() > 1) allows_concurrency = has_keys || AllowsConcurrentParts();
+      if (!allows_concurrency && parts.size() > 1) allows_concurrency = AllowsConcurrentParts();
       const bool is_concurrent = is_divisible && parts.size() > 1 && allows_concurrency == true;
       if (has_keys) finish_previous_writes();  // The rows of one key must keep their order.
       const int first_index = part_index;
@@ -101,9 +119,9 @@ class JdbcPublisher final : public SinkPublisher {
   std::optional<PublishedUnit> GetLastUnit() const override { return last_unit_; }
 
  private:
-  // A rule can read the rows before its own, which a concurrent transaction would hide.
+  // Concurrent parts would get the destination's lock in any order.
   bool AllowsConcurrentParts() const {
-    return MarkerTable(*sink_, options_.stop_token).DescribeSinkTable().accepts_copy;
+    return !MarkerTable(*sink_, options_.stop_token).DescribeSinkTable().hooks.RunsUserCode();
   }
 
   void PublishPart(uint64_t destination_id, const OutputUnit& unit, PartPosition position, std::string_view lines) {
@@ -116,7 +134,7 @@ class JdbcPublisher final : public SinkPublisher {
     } else {
       markers.RecordSkippedRows(destination_id, unit.checkpoint_id, WriteUnskippedRows(writer, lines));
     }
-    markers.CheckTablesAreDurable(/*includes_partitions=*/false);
+    markers.CheckTablesAreDurable(*table, /*includes_partitions=*/false);
     markers.connection().ExecuteStatement("COMMIT");
   }
 
@@ -140,6 +158,8 @@ class JdbcPublisher final : public SinkPublisher {
   }
 
   void WriteRows(RowWriter& writer, std::string_view lines) {
+    std::string last_lines;
+    if (!sink_->key_columns.empty()) lines = last_lines = SelectLastRows(sink_->key_columns, lines);
     if (expects_new_keys_ && writer.TryAppendRows(lines)) return;
     expects_new_keys_ = false;
     const std::optional<std::string> rejection = writer.TryWriteRows(lines);
@@ -186,7 +206,7 @@ class JdbcCommitter final : public SinkCommitter {
     const PostgresTable table = markers.DescribeSinkTable();
     markers.connection().ExecuteStatement("BEGIN");
     if (claim.is_new) RowWriter(markers.connection(), table, options_->key_columns).WriteRows("");
-    markers.CheckTablesAreDurable(/*includes_partitions=*/true);
+    markers.CheckTablesAreDurable(table, /*includes_partitions=*/true);
     markers.connection().ExecuteStatement("ROLLBACK");
     if (claim.is_new) markers.CreateRow(claim.job_id, claim.proposed_id);
     const MarkerRow row = markers.ReadOwnRow(claim.job_id);

@@ -43,7 +43,11 @@ JdbcSinkOptions ReadSinkOptions(OptionReader& options) {
     options.RefuseOption("sink.marker-table",
                          "it must be a name of up to 57 lower-case letters, digits and underscores");
   }
-  sink.skipped_checkpoint_id = std::max<int64_t>(options.GetInteger(kSkipLostOutputKey, 0), 0);
+  if (const std::optional<std::string> value = options.FindString(kSkipLostOutputKey);
+      value && !RE2::FullMatch(*value, "([0-9]+)@([0-9a-f]{16})", &sink.skipped_checkpoint_id,
+                               RE2::Hex(&sink.skipped_destination_id))) {
+    options.RefuseOption(kSkipLostOutputKey, "expected CHECKPOINT@DESTINATION, as the job's error gives it");
+  }
   sink.declared_name = options.table().name;
   sink.skipped_rows = SkippedRows(options, sink.key_columns);
   // Each checkpoint is one flush, and is retried until it succeeds.

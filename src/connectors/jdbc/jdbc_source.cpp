@@ -13,6 +13,7 @@ namespace lockstep {
 namespace {
 
 constexpr const char* kPartitionName = "snapshot";
+constexpr int kMaxForeignReadCount = 4;
 
 uint32_t ComputeRowHash(const Record& record) {
   return static_cast<uint32_t>(XXH3_64bits(record.payload.data(), record.payload.size()));
@@ -165,7 +166,21 @@ class JdbcSource final : public Source {
     return fmt::format("ORDER BY {}", fmt::join(keys, ", "));
   }
 
+  // A foreign table that its server rewrites during the read appears empty, so two transactions must agree on its rows.
   std::string TakeSnapshot() const {
+    std::optional<uint64_t> previous_checksum;
+    for (int count = 0; count < kMaxForeignReadCount; ++count) {
+      if (std::optional<std::string> descriptor = TryTakeSnapshot(previous_checksum)) return *std::move(descriptor);
+    }
+    throw JobError(
+        "{} reads a foreign table and had other rows in each of {} transactions, so a concurrent reload could have "
+        "hidden "
+        "rows; give the source the 'url' and 'table-name' of the remote table, or read a materialized view",
+        options_.description, kMaxForeignReadCount);
+  }
+
+  // Returns nothing if it has read a foreign table, and the rows' checksum was not `previous_checksum`, which it sets.
+  std::optional<std::string> TryTakeSnapshot(std::optional<uint64_t>& previous_checksum) const {
     PostgresConnection connection(options_.endpoint, options_.description);
     const PostgresTable table = BeginTableRead(connection, options_);
     const std::string statement =
@@ -182,7 +197,9 @@ class JdbcSource final : public Source {
                                  ComputeLayoutHash(options_.columns));
       std::optional<EventTimeSorter> sorter;
       if (table_->event_time && table_->event_time->kind != Expression::Kind::kColumn) sorter.emplace(*table_);
+      uint64_t checksum = 0;  // It ignores the order of the rows.
       connection.CopyOut(statement, [&](std::string_view line) {
+        checksum += XXH3_64bits(line.data(), line.size());
         if (line.size() > kMaxRecordSize) {
           throw JobError("a row of {} is larger than the limit of {} MiB", options_.description, kMaxRecordSize >> 20);
         }
@@ -190,7 +207,9 @@ class JdbcSource final : public Source {
         sorter ? sorter->AddLine(line) : writer.AppendLine(line);
       });
       if (rewrite_detector.DetectRewrite()) continue;
+      const bool needs_confirmation = rewrite_detector.MayHaveReadForeignTable();
       connection.ExecuteStatement("ROLLBACK");
+      if (needs_confirmation && std::exchange(previous_checksum, checksum) != checksum) return std::nullopt;
       if (sorter) std::move(*sorter).Finish([&](std::string_view line) { writer.AppendLine(line); });
       return std::move(writer).FinishSnapshot(check_filters());
     }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "connectors/format_chunk_decoder.h"
+#include "connectors/jdbc/publisher_locks.h"
 #include "connectors/sink_errors.h"
 
 namespace lockstep {
@@ -33,14 +34,26 @@ PostgresTable MarkerTable::DescribeSinkTable() {
 }
 
 // The transaction's locks show where views, rules, triggers and partitioning have put its rows.
-void MarkerTable::CheckTablesAreDurable(bool includes_partitions) {
+void MarkerTable::CheckTablesAreDurable(const PostgresTable& table, bool includes_partitions) {
+  const bool can_list_locks = connection_.CanAccess({"pg_lock_status()"});
+  const bool suspects_all_tables = !can_list_locks && table.hooks.RunsUserCode();
   const std::vector<PostgresRow> tables = connection_.ExecuteStatement(
-      "SELECT oid::regclass, relkind FROM pg_class WHERE (relkind = 'f' OR relkind = 'r' AND relpersistence = 'u') "
-      "AND oid = ANY (ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() "
-      "AND mode = 'RowExclusiveLock' "
-      "UNION ALL SELECT relid FROM pg_partition_tree(nullif($1, '')::regclass)))",
-      {includes_partitions ? sink_table_.qualified_name : ""});
+      fmt::format("SELECT oid::regclass, relkind FROM pg_class WHERE (relkind = 'f' OR relkind = 'r' AND "
+                  "relpersistence = 'u') AND ({} OR oid = ANY (ARRAY({} "
+                  "UNION ALL SELECT relid FROM pg_partition_tree(nullif($1, '')::regclass))))",
+                  suspects_all_tables,
+                  can_list_locks ? "SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() "
+                                   "AND mode = 'RowExclusiveLock'"
+                                 : "SELECT $1::text::regclass::oid"),
+      {includes_partitions || !can_list_locks ? sink_table_.qualified_name : ""});
   if (tables.empty()) return;
+  if (suspects_all_tables) {
+    throw JobError(
+        "{} could lose rows if its view, rules or triggers write {}, which is UNLOGGED or foreign; run GRANT EXECUTE "
+        "ON "
+        "FUNCTION pg_lock_status for the sink's user, which shows the tables that they write",
+        options_.description, tables[0][0]);
+  }
   if (tables[0][1] == "f") {
     throw JobError(
         "{} could lose or repeat rows, because the foreign table {} does not commit together with {}; give the sink "
@@ -145,7 +158,9 @@ void MarkerTable::UpdateRow(const std::string& job_id, const std::function<bool(
 }
 
 void MarkerTable::CheckUnitsExist(const MarkerRow& row, const std::vector<PublishedUnit>& units) {
-  const uint64_t covered_checkpoint_id = std::max(row.published_checkpoint_id, options_.skipped_checkpoint_id);
+  const uint64_t covered_checkpoint_id =
+      std::max(row.published_checkpoint_id,
+               row.destination_id == options_.skipped_destination_id ? options_.skipped_checkpoint_id : 0);
   std::vector<std::string> entries;
   for (const PublishedUnit& unit : units) {
     if (unit.destination_id != row.destination_id || unit.checkpoint_id <= covered_checkpoint_id) continue;
@@ -168,31 +183,8 @@ void MarkerTable::CheckUnitsExist(const MarkerRow& row, const std::vector<Publis
       "{} has lost rows that the server had confirmed, as in a failover to an asynchronous standby or a restore of a "
       "backup: it is complete up to checkpoint {}, but lacks output of checkpoint {}. Its marker does not pass them. "
       "Recover the database and resume the job. To continue without those rows, which `lockstep verify` lists, give "
-      "the "
-      "table the option '{}' = '{}'",
-      options_.description, row.published_checkpoint_id, result[0], kSkipLostOutputKey, result[0]);
-}
-
-// The unit table's primary key alone excludes a second publisher. This lock only identifies the session to end, which
-// could otherwise block its successor for as long as its process is paused.
-void MarkerTable::LockUnit(const std::vector<std::string>& unit_key, const std::function<void()>& confirm_ownership) {
-  const std::vector<std::string> lock_name = {fmt::format("{}", fmt::join(unit_key, "/"))};
-  if (connection_.ExecuteStatement("SELECT pg_try_advisory_xact_lock(hashtextextended($1, 0))", lock_name)[0][0] ==
-      "t") {
-    return;
-  }
-  confirm_ownership();
-  // A default role of the user has no right to end the user's sessions.
-  connection_.ExecuteStatement("SAVEPOINT before_role_change");
-  connection_.ExecuteStatement("SET LOCAL ROLE NONE");
-  connection_.ExecuteStatement(
-      "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) "
-      "WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND usename = session_user "
-      "AND datname = current_database() "
-      "AND ((classid::bigint << 32) | objid::bigint) = hashtextextended($1, 0)",
-      lock_name);
-  connection_.ExecuteStatement("ROLLBACK TO before_role_change");
-  connection_.ExecuteStatement("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", lock_name);
+      "the table the option '{}' = '{}@{:016x}'",
+      options_.description, row.published_checkpoint_id, result[0], kSkipLostOutputKey, result[0], row.destination_id);
 }
 
 // A failover can lose parts of the unit that is being written. The retry writes them again, and must not find later
@@ -219,7 +211,7 @@ std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publ
                                              std::to_string(position.index)};
   connection_.ExecuteStatement("BEGIN");
   // This comes first, because DDL that waits for a stale publisher would keep this session from the table's lock.
-  LockUnit(unit_key, publisher.confirm_ownership);
+  LockUnit(connection_, unit_key, publisher);
   LockPostgresTable(connection_, sink_table_, TableAccess::kWrite);
   const std::string statement =
       fmt::format("INSERT INTO {} VALUES ($1, $2, $3, $4, $5, {}) ON CONFLICT DO NOTHING RETURNING 1", unit_table_name_,
@@ -235,7 +227,9 @@ std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publ
   }
   if (is_new_part) {
     CheckPredecessorsExist(unit_key, position.predecessor_count);
-    return DescribeSinkTable();
+    PostgresTable table = DescribeSinkTable();
+    if (table.hooks.RunsUserCode()) LockDestination(connection_, destination_id, publisher);
+    return table;
   }
   // A commit becomes visible without a synchronous standby if its session ends while it waits. A later write is
   // confirmed only once that standby has both.

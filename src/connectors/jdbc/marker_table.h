@@ -16,7 +16,10 @@ inline constexpr char kSkipLostOutputKey[] = "sink.skip.lost-output";
 struct JdbcSinkOptions : JdbcOptions {
   std::string marker_table_name;  // It needs no quotes, and is in the schema of the sink's table.
   TableId table_id = 0;  // Tells apart the units of several declared tables that name one table of the database.
-  uint64_t skipped_checkpoint_id = 0;  // The user accepts the loss of the units up to it.
+  // The user accepts the loss of the units up to this checkpoint, in the destination with this id only: another job or
+  // table starts with the same checkpoint ids.
+  uint64_t skipped_checkpoint_id = 0;
+  uint64_t skipped_destination_id = 0;
   std::string declared_name;
   SkippedRows skipped_rows;
 };
@@ -44,7 +47,8 @@ struct PartPosition {
 //
 // Invariants: the rows of a part are visible if and only if the unit table lists it or the MarkerRow covers it. A part
 // counts as published only after a commit that this process has seen confirmed. A session raises the MarkerRow, or
-// writes a part, only after CheckUnitsExist. The unit table lists a part only together with its predecessors.
+// writes a part, only after CheckUnitsExist. The unit table lists a part only together with its predecessors. If
+// the sink's table runs user code for a row, only one transaction of the job at a time writes rows.
 //
 // Calls block and throw as those of PostgresConnection do. `options` must outlive the object. Not thread-safe.
 class MarkerTable {
@@ -58,7 +62,7 @@ class MarkerTable {
 
   // Throws JobError if a table that the open transaction has written could lose its rows while the unit table keeps
   // their part. `includes_partitions` adds the sink table's other partitions.
-  void CheckTablesAreDurable(bool includes_partitions);
+  void CheckTablesAreDurable(const PostgresTable& table, bool includes_partitions);
 
   // Creates both tables and the row, unless they exist.
   void CreateRow(const std::string& job_id, uint64_t destination_id);
@@ -88,7 +92,6 @@ class MarkerTable {
   bool HasTable(const std::string& qualified_name);
   void LockTableCreation();
   void CheckPredecessorsExist(std::vector<std::string> unit_key, int predecessor_count);
-  void LockUnit(const std::vector<std::string>& unit_key, const std::function<void()>& confirm_ownership);
 
   const JdbcSinkOptions& options_;
   PostgresConnection connection_;

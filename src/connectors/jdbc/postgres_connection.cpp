@@ -36,14 +36,20 @@ constexpr char kConfigureSession[] =
     "set_config('extra_float_digits', '3', false), set_config('bytea_output', 'hex', false), "
     "set_config('default_transaction_isolation', 'read committed', false), "
     "set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false), "
-    "(SELECT set_config('lock_timeout', least((whole.setting::bigint + 1) / 2, "
-    "nullif(waiting.setting::bigint, 0))::text, false) FROM pg_settings whole, pg_settings waiting "
-    "WHERE whole.name = 'statement_timeout' AND whole.setting <> '0' AND waiting.name = 'lock_timeout')";
+    "(SELECT set_config('lock_timeout', least((whole + 1) / 2, nullif(waiting, 0))::text, false) FROM (SELECT "
+    "(extract(epoch FROM current_setting('statement_timeout')::interval) * 1000)::bigint AS whole, "
+    "(extract(epoch FROM current_setting('lock_timeout')::interval) * 1000)::bigint AS waiting) timeouts_ms "
+    "WHERE whole <> 0)";
 
-// A server can hide its other sessions and roles.
-constexpr char kTestStatisticsAccess[] =
-    "SELECT has_table_privilege('pg_stat_activity', 'SELECT') AND has_table_privilege('pg_roles', 'SELECT') "
-    "AND has_table_privilege('pg_database', 'SELECT')";
+// The catalogs that a server can hide without failing a job. A function has its argument types.
+constexpr std::array kOptionalCatalogs = {
+    "pg_collation", "pg_database", "pg_inherits",      "pg_lock_status()", "pg_locks",
+    "pg_rewrite",   "pg_roles",    "pg_stat_activity", "pg_trigger",       "pg_stat_get_activity(int)"};
+
+constexpr char kListAccessibleCatalogs[] =
+    "SELECT name FROM unnest(string_to_array($1, ' ')) name WHERE CASE WHEN name LIKE '%)' "
+    "THEN has_function_privilege('pg_catalog.' || name, 'EXECUTE') "
+    "ELSE has_table_privilege('pg_catalog.' || name, 'SELECT') END";
 
 // Whether a quarter of the server's, the user's and the database's connection limit is still free.
 constexpr char kTestFreeConnections[] =
@@ -173,8 +179,20 @@ void PostgresConnection::ConnectToServer(const PostgresEndpoint& endpoint, const
   PQsetErrorVerbosity(session, PQERRORS_DEFAULT);
   if (PQsetnonblocking(session, 1) != 0) ThrowSessionError();
   ExecuteStatement(kConfigureSession);
-  session_.may_stay_idle =
-      ExecuteStatement(kTestStatisticsAccess)[0][0] != "t" || ExecuteStatement(kTestFreeConnections)[0][0] == "t";
+  session_.accessible_catalogs.clear();
+  for (const PostgresRow& row :
+       ExecuteStatement(kListAccessibleCatalogs, {fmt::format("{}", fmt::join(kOptionalCatalogs, " "))})) {
+    session_.accessible_catalogs.insert(row[0]);
+  }
+  session_.may_stay_idle = !CanAccess({"pg_stat_activity", "pg_stat_get_activity(int)", "pg_roles", "pg_database"}) ||
+                           ExecuteStatement(kTestFreeConnections)[0][0] == "t";
+}
+
+bool PostgresConnection::CanAccess(std::initializer_list<std::string_view> catalog_names) const {
+  return std::ranges::all_of(catalog_names, [&](std::string_view name) {
+    LOCKSTEP_CHECK(std::ranges::count(kOptionalCatalogs, name) != 0, "the privilege on {} was not tested", name);
+    return session_.accessible_catalogs.contains(name);
+  });
 }
 
 std::vector<PostgresRow> PostgresConnection::ExecuteStatement(const std::string& statement,

@@ -53,6 +53,13 @@ class PostgresConnection {
   std::vector<PostgresRow> ExecuteStatement(const std::string& statement,
                                             const std::vector<std::string>& parameters = {});
 
+  // Whether the user may use all these system tables, views and functions, as of the session's start. A statement that
+  // names one without the privilege fails, even in a branch that it does not evaluate. Does not block.
+  bool CanAccess(std::initializer_list<std::string_view> catalog_names) const;
+
+  // Throws TransientError after a request to the stop token.
+  void CheckStopRequest() const;
+
   // Runs a COPY FROM STDIN with `text` as its input.
   void CopyIn(const std::string& statement, std::string_view text);
 
@@ -72,7 +79,6 @@ class PostgresConnection {
   void FlushOutput();
   void ReceiveInput(int16_t poll_events);
   void WaitForSocket(int16_t poll_events, std::chrono::seconds timeout) const;
-  void CheckStopRequest() const;
   [[noreturn]] void ThrowSessionError() const;
   [[noreturn]] void ThrowError(std::string_view sql_state, std::string_view message) const;
 

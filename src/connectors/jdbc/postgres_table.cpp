@@ -54,19 +54,55 @@ std::string FormatReadExpression(const CatalogColumn& column, const DataType& ty
   return fmt::format("{}::{}", column.quoted_name, kTypeNames.at(type.kind).front());
 }
 
+// Returns the SQL of a CatalogColumn's `has_binary_order` and `has_binary_equality`. A hidden collation has neither,
+// except that the database's is always deterministic.
+std::string FormatCollationTests(const PostgresConnection& connection) {
+  constexpr int kDefaultCollationOid = 100;
+  const bool can_list_collations = connection.CanAccess({"pg_collation"});
+  return fmt::format(
+      "attcollation = 0 OR CASE attcollation WHEN {0} THEN {1} ELSE {2} END ~* '^(C|POSIX|C[.]UTF-?8)$', "
+      "attcollation IN (0, {0}) OR {3}",
+      kDefaultCollationOid,
+      connection.CanAccess({"pg_database"})
+          ? "(SELECT datcollate FROM pg_database d WHERE datname = current_database() "
+            "AND to_jsonb(d) ->> 'datlocprovider' IS DISTINCT FROM 'i')"
+          : "''",
+      can_list_collations ? "(SELECT collcollate FROM pg_collation c WHERE c.oid = attcollation)" : "''",
+      can_list_collations ? "(SELECT collisdeterministic FROM pg_collation c WHERE c.oid = attcollation)" : "false");
+}
+
+// The flags of pg_class, which replace a hidden catalog, also count other events, foreign keys and dropped objects.
+InsertHooks FindInsertHooks(PostgresConnection& connection, const std::string& qualified_name) {
+  const bool can_list_rules = connection.CanAccess({"pg_rewrite"});
+  const PostgresRow row = connection.ExecuteStatement(
+      fmt::format(
+          "SELECT relkind = 'v', row_security_active(oid), EXISTS (SELECT FROM ({}) rules (table_oid) "
+          "WHERE table_oid = sink.oid OR sink.relkind = 'v'), EXISTS (SELECT FROM ({}) triggers (table_oid) "
+          "WHERE table_oid = sink.oid OR sink.relkind = 'p' AND pg_partition_root(table_oid) = "
+          "pg_partition_root(sink.oid)) FROM pg_class sink WHERE oid = $1::regclass",
+          can_list_rules ? "SELECT ev_class FROM pg_rewrite WHERE ev_type = '3'"
+                         : "SELECT oid FROM pg_class WHERE relhasrules",
+          // The bits 4 and 16 stand for INSERT and UPDATE.
+          connection.CanAccess({"pg_trigger"})
+              ? "SELECT tgrelid FROM pg_trigger WHERE tgenabled <> 'D' AND tgtype & 20 <> 0 AND (NOT tgisinternal "
+                "OR tgconstrrelid IN (tgrelid, pg_partition_root(tgrelid)))"
+              : "SELECT oid FROM pg_class WHERE relhastriggers"),
+      {qualified_name})[0];
+  return {row[0] == "t", row[1] == "t", row[2] == "t", row[3] == "t"};
+}
+
 std::map<std::string, CatalogColumn> ListColumns(PostgresConnection& connection, const std::string& qualified_name) {
   std::map<std::string, CatalogColumn> columns;
   for (const PostgresRow& row : connection.ExecuteStatement(
            "SELECT attname, quote_ident(attname), format_type(atttypid, atttypmod), "
-           "CASE typtype WHEN 'e' THEN 'anyenum' ELSE typname END, modifier, "
-           "attcollation = 0 OR CASE collname WHEN 'default' THEN (SELECT datcollate FROM pg_database d "
-           "WHERE datname = current_database() AND to_jsonb(d) ->> 'datlocprovider' IS DISTINCT FROM 'i') "
-           "ELSE collcollate END ~* '^(C|POSIX|C[.]UTF-?8)$', collisdeterministic "
-           "FROM pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation, LATERAL (WITH RECURSIVE chain AS ("
-           "SELECT typname, typtype, typbasetype, greatest(atttypmod, typtypmod) AS modifier FROM pg_type "
-           "WHERE oid = atttypid UNION ALL SELECT t.typname, t.typtype, t.typbasetype, greatest(modifier, typtypmod) "
-           "FROM chain JOIN pg_type t ON t.oid = chain.typbasetype) SELECT * FROM chain WHERE typtype <> 'd') base "
-           "WHERE attrelid = $1::regclass AND attnum > 0",
+           "CASE typtype WHEN 'e' THEN 'anyenum' ELSE typname END, modifier, " +
+               FormatCollationTests(connection) +
+               " FROM pg_attribute, LATERAL (WITH RECURSIVE chain AS ("
+               "SELECT typname, typtype, typbasetype, greatest(atttypmod, typtypmod) AS modifier FROM pg_type "
+               "WHERE oid = atttypid UNION ALL SELECT t.typname, t.typtype, t.typbasetype, greatest(modifier, "
+               "typtypmod) "
+               "FROM chain JOIN pg_type t ON t.oid = chain.typbasetype) SELECT * FROM chain WHERE typtype <> 'd') base "
+               "WHERE attrelid = $1::regclass AND attnum > 0",
            {qualified_name})) {
     columns[row[0]] = {row[1], row[2], row[3], std::stoi(row[4]), row[5] == "t", row[6] != "f"};
   }
@@ -102,13 +138,7 @@ void LockPostgresTable(PostgresConnection& connection, const PostgresTableName& 
 
 PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options,
                                     const PostgresTableName& name) {
-  PostgresTable table{.qualified_name = name.qualified_name};
-  // COPY invokes no rule, not even that of a view, and refuses row-level security.
-  table.accepts_copy =
-      connection.ExecuteStatement(
-          "SELECT NOT row_security_active($1::regclass) AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = "
-          "$1::regclass AND ev_type IN ('1', '3'))",
-          {name.qualified_name})[0][0] == "t";
+  PostgresTable table{.qualified_name = name.qualified_name, .hooks = FindInsertHooks(connection, name.qualified_name)};
   const std::map<std::string, CatalogColumn> columns = ListColumns(connection, table.qualified_name);
   for (const Field& field : options.columns) {
     // Flink does not quote names, so the server converts them to lower case.

@@ -23,11 +23,26 @@ struct PostgresColumn {
   bool has_binary_equality = true;  // Its collation, if any, is deterministic.
 };
 
+// What the server runs for an inserted row. It decides how a sink writes, so that the effect is that of Flink's
+// statements, which insert one row at a time.
+struct InsertHooks {
+  bool is_view = false;
+  bool has_row_security = false;
+  bool has_rules = false;     // For a view, those of any relation, since it can pass its rows on to them.
+  bool has_triggers = false;  // Also those of a partition, and of a foreign key from the table to itself.
+
+  // COPY invokes no rule, not even that of a view, and refuses row-level security.
+  bool AcceptsCopy() const { return !is_view && !has_row_security && !has_rules; }
+
+  // Whether a row's effect can depend on the earlier rows, or reach another table.
+  bool RunsUserCode() const { return !AcceptsCopy() || has_triggers; }
+};
+
 // A table or view, as the server's catalog describes it.
 struct PostgresTable {
   std::string qualified_name;           // Quoted for SQL.
   std::vector<PostgresColumn> columns;  // One for each declared column.
-  bool accepts_copy = false;            // COPY FROM has the same effect as INSERT.
+  InsertHooks hooks;
 
   // Returns a SELECT statement for the declared columns.
   std::string FormatSelect() const;

@@ -11,13 +11,12 @@ constexpr int kMaxRewriteCountWithoutLocks = 3;
 
 }  // namespace
 
-RewriteDetector::RewriteDetector(PostgresConnection& connection, const PostgresTable& table) : connection_(connection) {
-  const PostgresRow row = connection.ExecuteStatement(
-      "SELECT relkind = 'v' OR relrowsecurity, has_table_privilege('pg_catalog.pg_locks', 'SELECT') AND "
-      "has_function_privilege('pg_catalog.pg_lock_status()', 'EXECUTE') FROM pg_class WHERE oid = $1::regclass",
-      {table.qualified_name})[0];
-  may_call_functions_ = row[0] == "t";
-  can_list_locks_ = row[1] == "t";
+RewriteDetector::RewriteDetector(PostgresConnection& connection, const PostgresTable& table)
+    : connection_(connection), table_name_(table.qualified_name) {
+  may_call_functions_ =
+      connection.ExecuteStatement("SELECT relkind = 'v' OR relrowsecurity FROM pg_class WHERE oid = $1::regclass",
+                                  {table.qualified_name})[0][0] == "t";
+  can_list_locks_ = connection.CanAccess({"pg_locks", "pg_lock_status()"});
   if (may_call_functions_) table_versions_ = ListTableVersions(/*needs_lock=*/false);
 }
 
@@ -29,13 +28,25 @@ bool RewriteDetector::DetectRewrite() {
   return true;
 }
 
+bool RewriteDetector::MayHaveReadForeignTable() {
+  return !connection_
+              .ExecuteStatement(
+                  fmt::format("SELECT FROM pg_class WHERE relkind = 'f' AND (oid = $1::regclass OR {}) LIMIT 1",
+                              can_list_locks_ ? "oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())"
+                                              : "(SELECT relkind = 'v' OR relrowsecurity OR relhassubclass FROM "
+                                                "pg_class WHERE oid = $1::regclass)"),
+                  {table_name_})
+              .empty();
+}
+
 // A table with this transaction's AccessExclusiveLock is left out: a function may create or truncate it at each call.
 std::set<PostgresRow> RewriteDetector::ListTableVersions(bool needs_lock) {
   const std::vector<PostgresRow> rows = connection_.ExecuteStatement(fmt::format(
-      "SELECT oid, relfilenode, relnamespace, relname, "
-      "ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = pg_class.oid ORDER BY 1) FROM pg_class WHERE relkind "
-      "IN ('r', 'p', 'm', 'v') AND "
-      "relpersistence <> 't' {}",
+      "SELECT oid, relfilenode, relnamespace, relname, {} FROM pg_class "
+      "WHERE relkind IN ('r', 'p', 'm', 'v') AND relpersistence <> 't' {}",
+      connection_.CanAccess({"pg_inherits"})
+          ? "ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = pg_class.oid ORDER BY 1)"
+          : "relispartition",
       needs_lock ? "AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() GROUP BY relation "
                    "HAVING bool_and(mode <> 'AccessExclusiveLock'))"
                  : ""));

@@ -18,10 +18,15 @@ class RewriteDetector {
   // transaction then holds its lock, so their repetition reads all its rows.
   bool DetectRewrite();
 
+  // Whether the transaction may have read a foreign table. A rewrite on its server has the same effect, but cannot be
+  // detected, and the remote snapshot lasts until the transaction ends.
+  bool MayHaveReadForeignTable();
+
  private:
   std::set<PostgresRow> ListTableVersions(bool needs_lock);
 
   PostgresConnection& connection_;
+  const std::string table_name_;
   bool may_call_functions_ = false;
   bool can_list_locks_ = false;
   int rewrite_count_ = 0;

@@ -15,7 +15,7 @@ constexpr const char* kStagingTable = "pg_temp._lockstep_rows";
 }  // namespace
 
 RowWriter::RowWriter(PostgresConnection& connection, const PostgresTable& table, const std::vector<int>& key_columns)
-    : connection_(connection), table_name_(table.qualified_name), accepts_copy_(table.accepts_copy) {
+    : connection_(connection), table_name_(table.qualified_name), accepts_copy_(table.hooks.AcceptsCopy()) {
   std::vector<std::string> names;
   std::vector<std::string> key_names;
   std::vector<std::string> assignments;
@@ -30,8 +30,7 @@ RowWriter::RowWriter(PostgresConnection& connection, const PostgresTable& table,
   column_list_ = fmt::format("{}", fmt::join(names, ", "));
   if (key_names.empty()) {
     if (accepts_copy_) return;
-    // A view can pass its rows on to any relation's rule.
-    if (connection.ExecuteStatement("SELECT 1 FROM pg_catalog.pg_rewrite WHERE ev_type = '3' LIMIT 1").empty()) {
+    if (!table.hooks.has_rules) {
       insert_statement_ = fmt::format("INSERT INTO {0} ({1}) SELECT {1} FROM {2} ORDER BY _lockstep_row_number",
                                       table_name_, column_list_, kStagingTable);
       return;
@@ -96,6 +95,8 @@ std::optional<std::string> RowWriter::RunInSavepoint(const std::function<void()>
   connection_.ExecuteStatement("SAVEPOINT before_rows");
   try {
     write();
+    // A deferred constraint would reject the row only at the COMMIT.
+    connection_.ExecuteStatement("SET CONSTRAINTS ALL IMMEDIATE");
   } catch (const StatementLimitError&) {
     throw;
   } catch (const JobError& error) {

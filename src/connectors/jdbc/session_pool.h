@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct PostgresSession {
   std::chrono::steady_clock::time_point open_time;
   std::string password;        // Of the options for which it was opened. It serves no table with another.
   bool may_stay_idle = false;  // The server had enough connection slots left for its other clients.
+  std::set<std::string, std::less<>> accessible_catalogs;  // See PostgresConnection::CanAccess.
 };
 
 // The sessions that one process has with one server list and user. Thread-safe.

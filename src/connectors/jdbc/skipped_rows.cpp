@@ -26,10 +26,12 @@ std::string ExtractPrimaryKey(const std::vector<int>& key_columns, std::string_v
 }
 
 SkippedRows::SkippedRows(OptionReader& options, std::vector<int> key_columns)
-    : table_name_(options.table().name), key_columns_(std::move(key_columns)), ids_(ReadSkippedRowIds(options)) {}
+    : table_name_(options.table().name),
+      key_columns_(std::move(key_columns)),
+      ids_(ReadSkippedRowIds(options, /*accepts_key_ids=*/!key_columns_.empty())) {}
 
 std::string SkippedRows::ComputeKeyId(std::string_view line) const {
-  return ComputeId(ExtractPrimaryKey(key_columns_, line), kKeySeed);
+  return std::string(kKeyIdPrefix) + ComputeId(ExtractPrimaryKey(key_columns_, line), kKeySeed);
 }
 
 bool SkippedRows::ContainsRow(std::string_view line) const {

@@ -138,8 +138,8 @@ def test_marker_does_not_pass_rows_that_an_asynchronous_standby_lacks(tmp_path, 
     assert complete_id < last_id
     assert complete_id <= int(pair.replica.execute_sql("SELECT max(id) FROM invoices")[0])
 
-    checkpoint_id = re.search(r"'sink.skip.lost-output' = '(\d+)'", error)[1]
-    write_window_job(tmp_path, pair.options | {"sink.skip.lost-output": checkpoint_id})
+    lost_output = re.search(r"'sink.skip.lost-output' = '(\S+)'", error)[1]
+    write_window_job(tmp_path, pair.options | {"sink.skip.lost-output": lost_output})
     with RunningJob(tmp_path) as job:
         job.wait_until(lambda: read_last_complete_id(pair.replica) > last_id, "the marker to pass the lost rows")
         job.stop()

@@ -49,8 +49,14 @@ def test_running_totals_continue_after_a_rejected_key_is_skipped(tmp_path, datab
     assert POISON_KEYS[poison][:3] in run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout
 
 
-def test_only_the_row_that_violates_a_constraint_is_skipped(tmp_path, database):
-    database.execute_sql("CREATE TABLE invoices (id bigint CHECK (id <> 37))")
+@pytest.mark.parametrize(
+    "constraint", ["CHECK (id <> 37)", "REFERENCES orders DEFERRABLE INITIALLY DEFERRED"], ids=["check", "deferred"]
+)
+def test_only_the_row_that_violates_a_constraint_is_skipped(tmp_path, database, constraint):
+    database.execute_sql(f"""
+        CREATE TABLE orders (id bigint PRIMARY KEY);
+        INSERT INTO orders SELECT id FROM generate_series(1, 100) id WHERE id <> 37;
+        CREATE TABLE invoices (id bigint {constraint})""")
     write_sequence_job(tmp_path, database.get_table_options("invoices"), last_id=100)
     error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
     row_id = re.search(r"The row is: 37\. .* add '(\w+)' to the option 'sink.skip.rows'", error)[1]

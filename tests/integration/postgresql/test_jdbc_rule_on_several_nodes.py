@@ -1,29 +1,76 @@
-"""A rule of a 'jdbc' sink's table sees the earlier rows of all nodes."""
+"""The rules, triggers and foreign keys of a 'jdbc' sink's table see the earlier rows of all transactions."""
+
+import threading
 
 import pytest
-from known_bugs import mark_known_bug
+from background_process import RunningJob
+from fault_proxies import run_postgres_proxy
 from lockstep_command import run_lockstep
 from postgres_jobs import write_copy_job
 
 FILE_SOURCE = {"connector": "filesystem", "path": "charges", "format": "csv"}
 FILE_COUNT = 6
 ID_COUNT = 100
+IS_DUPLICATE = "EXISTS (SELECT FROM invoices WHERE id = NEW.id)"
+DEDUPLICATIONS = {
+    "rule": f"CREATE RULE ignore_duplicates AS ON INSERT TO invoices WHERE {IS_DUPLICATE} DO INSTEAD NOTHING",
+    "trigger": f"""CREATE FUNCTION ignore_duplicate() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN IF {IS_DUPLICATE} THEN RETURN NULL; END IF; RETURN NEW; END';
+        CREATE TRIGGER ignore_duplicate BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION ignore_duplicate()""",
+}
 
 
+def write_files(directory, value):
+    (directory / "charges").mkdir()
+    for index in range(FILE_COUNT):
+        (directory / f"charges/{index}.csv").write_text("".join(f"{id_},{value}\n" for id_ in range(ID_COUNT)))
+
+
+@pytest.mark.parametrize("deduplication", DEDUPLICATIONS)
 @pytest.mark.parametrize(
-    "node_count", [pytest.param(1, id="control"), pytest.param(3, marks=mark_known_bug(669, is_deterministic=False))]
+    ("node_count", "value"), [(1, "1"), (3, "1"), (1, "x" * 4000)], ids=["control", "nodes", "parts"]
 )
-def test_rule_ignores_all_duplicates(tmp_path, database, node_count):
-    # The trigger keeps each transaction open long enough for those of the other nodes to overlap it.
-    database.execute_sql("""
-        CREATE TABLE invoices (id integer, amount numeric(8, 2));
-        CREATE RULE ignore_duplicates AS ON INSERT TO invoices
-        WHERE EXISTS (SELECT FROM invoices WHERE id = NEW.id) DO INSTEAD NOTHING;
+def test_all_duplicates_are_ignored(tmp_path, database, node_count, value, deduplication):
+    # The delay keeps each transaction open long enough for the others to overlap it.
+    database.execute_sql(f"""
+        CREATE TABLE invoices (id integer, note text);
+        {DEDUPLICATIONS[deduplication]};
         CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.01); RETURN NEW; END';
         CREATE TRIGGER on_insert BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION delay_row()""")
-    (tmp_path / "charges").mkdir()
-    for index in range(FILE_COUNT):
-        (tmp_path / f"charges/{index}.csv").write_text("".join(f"{id_},1\n" for id_ in range(ID_COUNT)))
-    write_copy_job(tmp_path, FILE_SOURCE, database.get_table_options("invoices"))
+    write_files(tmp_path, value)
+    write_copy_job(tmp_path, FILE_SOURCE, database.get_table_options("invoices"), "id INT, note STRING")
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, "--nodes", node_count)
+    assert database.count_rows("invoices") == ID_COUNT
+
+
+def test_foreign_key_finds_a_row_of_an_earlier_part(tmp_path, database):
+    row_count = 100_000
+    database.execute_sql("CREATE TABLE invoices (id integer PRIMARY KEY, parent_id integer REFERENCES invoices)")
+    (tmp_path / "charges").write_text("".join(f"{id_},0\n" for id_ in range(row_count)))
+    write_copy_job(tmp_path, FILE_SOURCE, database.get_table_options("invoices"), "id INT, parent_id INT")
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1)
+    assert database.count_rows("invoices") == row_count
+
+
+def test_stale_holder_of_the_lock_is_ended(tmp_path, database):
+    """The only node of the second run can wait for the lock before it reaches the shard of the stale session."""
+    database.execute_sql(f"CREATE TABLE invoices (id integer, amount numeric(8, 2)); {DEDUPLICATIONS['rule']}")
+    write_files(tmp_path, "1")
+    options = database.get_table_options("invoices")
+    is_held, is_released = threading.Event(), threading.Event()
+
+    def hold_commit_of_rows():
+        if database.count_rows("pg_locks WHERE relation = 'invoices'::regclass AND mode = 'RowExclusiveLock'"):
+            is_held.set()
+            is_released.wait()
+
+    with run_postgres_proxy(database.port, hold_commit_of_rows) as proxy:
+        try:
+            write_copy_job(tmp_path, FILE_SOURCE, options | {"url": database.get_url(proxy.server_address[1])})
+            with RunningJob(tmp_path, "--nodes", 3) as job:
+                job.wait_until(is_held.is_set, "a transaction with rows")
+            write_copy_job(tmp_path, FILE_SOURCE, options)
+            run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1)
+        finally:
+            is_released.set()
     assert database.count_rows("invoices") == ID_COUNT
