@@ -1,4 +1,4 @@
-# Bug 663: another table's policy commits the partial partition of a removed table (open)
+# Bug 663: another table's policy commits the partial partition of a removed table
 
 Found by the second tester of the fixes of timing and starts. It is the rest of bug 616.
 
@@ -6,6 +6,9 @@ Found by the second tester of the fixes of timing and starts. It is the rest of 
 
 **Cause.** `FindMarkPolicies` in `connectors/filesystem/partition_commit.cpp` gives a mark with an unknown policy id to every policy that can parse its time. That suits an edited policy, but not a removed one.
 
-**Fix.** None was tried, for lack of time. A mark could carry its due time, or an edit could record which ids it replaces.
+**Fix.** A mark names its table instead of a hash of its policy. Bug 616 had assumed that a table's index does not survive edits, but a `TableId` does, also through a rename. An edited policy so needs no guess, and
+a partition that only departed tables have marked never gets a success file, as in a path of its own. That also covers a removed table whose policy equals a remaining one's.
 
-**Test.** `tests/integration/completeness/test_removed_commit_policy.py`, expected to fail.
+**Cost.** Such marks stay under `_lockstep/open`. A mark of release 0.4.0 names no table, so a partition that has no later one is still given to every policy that can parse its time.
+
+**Test.** `tests/integration/completeness/test_removed_commit_policy.py`.

@@ -35,6 +35,8 @@ struct SinkProperties {
   bool needs_watermarks = false;
   // Staged bytes can be published only by a sink with the same value, such as the header of its files.
   std::string staged_layout;
+  // Its rows do not name their fields, so a file that merges two layouts of them could not be read.
+  bool has_positional_rows = false;
   // If not empty, a new sink whose input does not end is refused with this message.
   std::string unbounded_input_error;
   // Of a filesystem sink: its absolute path without links, or its S3 location, with a final '/'.

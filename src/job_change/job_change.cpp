@@ -13,8 +13,10 @@
 #include "job_change/query_change.h"
 #include "job_change/refused_queries.h"
 #include "job_change/sink_change.h"
+#include "job_change/sink_directories.h"
 #include "job_change/source_starts.h"
 #include "job_change/state_change_causes.h"
+#include "job_change/updated_tables.h"
 #include "migration/identity_migration.h"
 #include "plan/lookback.h"
 #include "plan/result_bounds.h"
@@ -52,6 +54,7 @@ void CopyJobFields(const proto::Manifest& source, proto::Manifest& destination) 
   *destination.mutable_progress() = source.progress();
   *destination.mutable_statistics() = source.statistics();
   *destination.mutable_new_sink_indexes() = source.new_sink_indexes();
+  *destination.mutable_sink_rewrites() = source.sink_rewrites();
   for (int index = 0; index < source.pending_size(); ++index) {
     if (index == destination.pending_size()) destination.add_pending();
     *destination.mutable_pending(index)->mutable_watermarks_by_query_id() =
@@ -274,6 +277,7 @@ class JobChange {
 ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, bool is_drained, bool has_failed,
                                 const AuditReader& read_audit, proto::Manifest& manifest) {
   RecordFileHeaders(plan, spec);
+  RecordSinkDirectories(plan, spec);
   if (manifest.checkpoint_id() == 0) {
     RefuseFlinkSavepoint(plan.logical_plan);
     // Without a checkpoint, the manifest only fixes where the sources start.
@@ -323,6 +327,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   }
   proto::JobSpec new_spec = KeepChangeHistory(std::move(spec), manifest.spec());
   if (is_immutable) {
+    CheckRewritesSkipNoKey(plan, manifest);
     *manifest.mutable_spec() = std::move(new_spec);
     return {};
   }
@@ -336,6 +341,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   } catch (const PlanError& error) {
     throw PlanError(error.location(), "{}{}", error.what(), explanation);
   }
+  CheckRewritesSkipNoKey(plan, manifest);
   for (QueryChange& change : report) {
     if (change.effect == "replaced") change.description += causes[change.sink_name];
     if (manifest.is_final()) CheckChangeOfFinalJob(change, abandoned_sinks);

@@ -19,6 +19,7 @@
 #include "job_change/output_branches.h"
 #include "job_change/query_matching.h"
 #include "job_change/sink_change.h"
+#include "job_change/sink_directories.h"
 #include "job_change/state_adoption.h"
 #include "job_change/switch_time.h"
 #include "job_change/time_zone_change.h"
@@ -82,6 +83,7 @@ class QueryChanges {
         manifest_(manifest),
         saved_(manifest.identity()),
         current_(ComputePlanIdentity(plan)),
+        directories_(spec, current_, manifest),
         adoption_(MatchSavedQueries(plan, current_, manifest, saved_progress_, has_failed)),
         saved_indexes_(adoption_.saved_indexes) {}
 
@@ -288,6 +290,7 @@ class QueryChanges {
     const SinkIdentity sink_identity = IdentifySink(spec_, GetTable(saved_, query.sink_index()));
     removed.set_sink_location_hash(sink_identity.location_hash);
     removed.mutable_destination_ids()->Add(sink_identity.destination_ids.begin(), sink_identity.destination_ids.end());
+    *removed.mutable_directory_hashes() = directories_.GetSavedHashes(GetTable(saved_, query.sink_index()));
     removed.set_complete_watermark(GetSavedWatermark(manifest_, saved_index));
     removed.set_max_watermark(FindMaxQueryWatermark(manifest_, manifest_.progress(), saved_index));
     // Unordered positions have no watermark, so such rows may have any event time.
@@ -305,8 +308,13 @@ class QueryChanges {
     // The discarded state can have trailing rows.
     const int64_t gap_start =
         std::min(removed.complete_watermark(), GetMarkerLimit(*manifest_.pending().rbegin(), query.sink_index()));
+    // The gap of a nested sink holds the enclosing markers too, as long as the job has that sink.
+    const bool has_remaining_sink = std::ranges::any_of(
+        plan_.connectors.sinks, [&](const auto& entry) { return HasDestinationOf(entry.first, removed); });
     for (const auto& [table_index, sink] : plan_.connectors.sinks) {
-      if (!HasDestinationOf(table_index, removed)) continue;
+      if (has_remaining_sink ? !HasDestinationOf(table_index, removed)
+                             : !directories_.CoversQuery(table_index, removed))
+        continue;
       if (query.is_stateful()) RecordGap(table_index, gap_start, gap_end);
       if (KeepsDestination(query)) continue;
       // The tables that remain in the destination take over the gaps of the one that leaves.
@@ -415,20 +423,36 @@ class QueryChanges {
     }
   }
 
-  // Returns a watermark that no completeness marker of the sink's destination has passed. A marker is the least
-  // watermark of the queries at its time, which include the oldest saved ones or one that was removed since.
-  int64_t FindMarkerBound(int sink_index) const {
+  // Returns a watermark that a completeness marker has not passed. `covers_sink` tells whether it covers a saved sink,
+  // and `covers_query` whether it covered a removed query. A marker is the least watermark of the queries at its time,
+  // which include the oldest saved ones or one that was removed since.
+  int64_t ComputeMarkerBound(const auto& covers_sink, const auto& covers_query) const {
     std::map<uint64_t, int64_t> watermarks;  // By the checkpoint at which the queries started.
     for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
-      const Identity::Table& saved_sink = GetTable(saved_, saved_.queries(saved_index).sink_index());
-      if (!HasDestination(sink_index, saved_sink)) continue;
+      if (!covers_sink(GetTable(saved_, saved_.queries(saved_index).sink_index()))) continue;
       int64_t& watermark =
           watermarks.try_emplace(GetSavedRecord(saved_index).start_checkpoint_id(), kMaxWatermark).first->second;
       watermark = std::min(watermark, GetSavedWatermark(manifest_, saved_index));
     }
     int64_t bound = watermarks.empty() ? kMinWatermark : watermarks.begin()->second;
     for (const proto::RemovedQuery& query : manifest_.spec().removed_queries()) {
-      if (HasDestinationOf(sink_index, query)) bound = std::max(bound, query.complete_watermark());
+      if (covers_query(query)) bound = std::max(bound, query.complete_watermark());
+    }
+    return bound;
+  }
+
+  // Returns a watermark that no completeness marker which covers the sink has passed.
+  int64_t FindMarkerBound(int sink_index) const {
+    int64_t bound = ComputeMarkerBound([&](const Identity::Table& sink) { return HasDestination(sink_index, sink); },
+                                       [&](const auto& query) { return HasDestinationOf(sink_index, query); });
+    for (const uint64_t directory : directories_.ListEnclosingMarkers(sink_index)) {
+      const auto covers_sink = [&](const Identity::Table& sink) {
+        return std::ranges::count(directories_.GetSavedHashes(sink), directory) != 0;
+      };
+      const auto covers_query = [&](const proto::RemovedQuery& query) {
+        return std::ranges::count(query.directory_hashes(), directory) != 0;
+      };
+      bound = std::max(bound, ComputeMarkerBound(covers_sink, covers_query));
     }
     return bound;
   }
@@ -463,14 +487,14 @@ class QueryChanges {
     }
     CheckPositionsAreKept(index);
     if (IsNewSink(query.sink_index())) {
-      CheckUpdatedTableCanMove(plan_, index, GetSavedWatermark(manifest_, saved_indexes_[index]), manifest_);
+      AddSinkRewrite(plan_, index, GetSavedWatermark(manifest_, saved_indexes_[index]), manifest_);
       if (FindMarkerBound(query.sink_index()) > GetSavedWatermark(manifest_, saved_indexes_[index]))
         RefuseRowsBehindMarker(index);
       RecordGapsOfMovedQuery(index);
     } else {
       // An earlier edit has moved the sink, and no checkpoint has followed.
       if (lockstep::IsNewSink(checkpoint_, query.sink_index()))
-        CheckUpdatedTableCanMove(plan_, index, GetSavedWatermark(manifest_, saved_indexes_[index]), manifest_);
+        AddSinkRewrite(plan_, index, GetSavedWatermark(manifest_, saved_indexes_[index]), manifest_);
       CheckUpsertedRowsStayCurrent(plan_.logical_plan.queries[index], GetTable(saved_, query.sink_index()),
                                    GetTable(current_, query.sink_index()), manifest_, has_failed_);
     }
@@ -877,6 +901,7 @@ class QueryChanges {
   proto::Manifest& manifest_;
   const Identity& saved_;
   const Identity current_;
+  const SinkDirectories directories_;
   const StateAdoption adoption_;
   const std::vector<int>& saved_indexes_;
 };

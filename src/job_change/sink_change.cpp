@@ -32,6 +32,14 @@ bool MayHaveOtherLayout(const proto::Manifest& manifest, const Table& saved, con
   return !staged_layout.empty() && !ListTableChanges(saved, table).empty();
 }
 
+// A roll concatenates the rows from before and after an edit.
+bool MayRollOtherLayout(const proto::Manifest& manifest, const Table& saved, const Table& table,
+                        const SinkProperties& properties) {
+  return properties.has_positional_rows &&
+         std::ranges::count(manifest.direct_sink_indexes(), saved.table_index()) == 0 &&
+         !ListTableChanges(saved, table).empty();
+}
+
 // Throws PlanError unless the job leaves the destination of the sink `saved` and consents to the loss of its output.
 void CheckOutputIsSkipped(const PhysicalPlan& plan, const proto::PlanIdentity& current, const Table& saved,
                           const proto::Manifest& manifest) {
@@ -140,11 +148,13 @@ std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const pro
       skipped_sink_indexes.push_back(saved.table_index());
       continue;
     }
-    if (MayHaveOtherLayout(manifest, saved, *kept,
-                           plan.connectors.sinks.at(kept->table_index())->GetProperties().staged_layout)) {
+    const SinkProperties& properties = plan.connectors.sinks.at(kept->table_index())->GetProperties();
+    if (MayHaveOtherLayout(manifest, saved, *kept, properties.staged_layout) ||
+        MayRollOtherLayout(manifest, saved, *kept, properties)) {
       throw PlanError(plan.logical_plan.tables[kept->table_index()]->location,
                       "table '{}' may have unpublished output, so its columns, its primary key and the format options "
-                      "in the header of its files cannot change; resume the job with the earlier ones and stop it "
+                      "in the header of its files or of its rolled CSV cannot change; resume the job with the earlier "
+                      "ones and stop it "
                       "first. If the destination is lost or refuses the job, also give the table a new 'path' or "
                       "'table-name'",
                       saved.name());

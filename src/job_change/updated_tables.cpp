@@ -7,7 +7,9 @@
 
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_records.h"
+#include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/skipped_row_ids.h"
 #include "job_change/sink_change.h"
 #include "physical/query_nodes.h"
 #include "physical/window_order.h"
@@ -74,19 +76,43 @@ void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& mani
                   edit, query.sink->name);
 }
 
-void CheckUpdatedTableCanMove(const PhysicalPlan& plan, int query_index, int64_t saved_watermark,
-                              const proto::Manifest& manifest) {
+void AddSinkRewrite(const PhysicalPlan& plan, int query_index, int64_t saved_watermark, proto::Manifest& manifest) {
   // The end of the input discards the state.
   const Query& query = plan.logical_plan.queries[query_index];
   if (saved_watermark == kMaxWatermark || FindRewritingStep(plan, query_index) == nullptr)
     return CheckUpdatedTableIsComplete(query, manifest, "a change of its destination");
-  // The state has a key's current row, but not its last valid one.
-  if (!HasUpdatingResult(*query.root) || !CanSkipChanges(plan, query_index) || !HasReadInput(query, manifest)) return;
-  throw PlanError(query.location,
-                  "with 'lockstep.skip.failing-results', the new destination of table '{}' would lack each key whose "
-                  "current row fails an expression. Move the sink without that setting. If the job then fails, repair "
-                  "the expression, such as with NULLIF or TRY_CAST, which keeps the state",
-                  query.sink->name);
+  if (!HasUpdatingResult(*query.root) || !HasReadInput(query, manifest)) return;
+  EraseIf(*manifest.mutable_sink_rewrites(),
+          [&](const proto::SinkRewrite& rewrite) { return rewrite.table_index() == query.sink->table_index; });
+  manifest.add_sink_rewrites()->set_table_index(query.sink->table_index);
+}
+
+// The state has a key's current row, but not its last valid one.
+void CheckRewritesSkipNoKey(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  for (const proto::SinkRewrite& rewrite : manifest.sink_rewrites()) {
+    const bool is_emitted = rewrite.has_last_checkpoint_id();
+    if (is_emitted && manifest.is_drained()) continue;
+    for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index) {
+      const Query& query = plan.logical_plan.queries[index];
+      if (query.sink->table_index != rewrite.table_index() || !HasUpdatingResult(*query.root)) continue;
+      if (!is_emitted && CanSkipChanges(plan, index)) {
+        throw PlanError(
+            query.location,
+            "with 'lockstep.skip.failing-results', the new destination of table '{}' would lack each key whose current "
+            "row fails an expression. Move the sink without that setting, until all keys are written. If the job then "
+            "fails, repair the expression, such as with NULLIF or TRY_CAST, which keeps the state",
+            query.sink->name);
+      }
+      if (!ListsSkippedRows(*query.sink)) continue;
+      throw PlanError(
+          query.location,
+          "the new destination of table '{}' would lack each key whose current row 'sink.skip.rows' lists. Remove the "
+          "ids of single rows from that option until all keys are written. If the destination then rejects a row, "
+          "make it accept the row, repair the expression that computes it, or, for a 'jdbc' sink, list the id of its "
+          "key. Each keeps the state",
+          query.sink->name);
+    }
+  }
 }
 
 void CheckRewriteIsNotShared(const PhysicalPlan& plan, int query_index, int other_index,

@@ -27,10 +27,12 @@ void CheckUpsertedRowsStayCurrent(const Query& query, const proto::PlanIdentity:
                                   const proto::PlanIdentity::Table& current, const proto::Manifest& manifest,
                                   bool has_failed);
 
-// An updating query that keeps its state writes all its keys to a new destination (Operator::RewriteResults). Throws
-// PlanError if the query with `query_index` cannot, or could skip a key. `saved_watermark` is its last one.
-void CheckUpdatedTableCanMove(const PhysicalPlan& plan, int query_index, int64_t saved_watermark,
-                              const proto::Manifest& manifest);
+// An updating query that keeps its state writes all its keys to a new destination (Operator::RewriteResults). Records
+// that in `manifest`, or throws PlanError if the query with `query_index` cannot. `saved_watermark` is its last one.
+void AddSinkRewrite(const PhysicalPlan& plan, int query_index, int64_t saved_watermark, proto::Manifest& manifest);
+
+// Throws PlanError if `plan` could skip a row of a rewrite that `manifest` lists. The destination would lack its key.
+void CheckRewritesSkipNoKey(const PhysicalPlan& plan, const proto::Manifest& manifest);
 
 // Throws PlanError if that rewrite would also reach the sink of the query with `other_index`, which has its rows.
 void CheckRewriteIsNotShared(const PhysicalPlan& plan, int query_index, int other_index,

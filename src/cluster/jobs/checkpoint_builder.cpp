@@ -77,6 +77,17 @@ void KeepMaxWatermarks(const proto::Manifest& previous, proto::Manifest& manifes
   }
 }
 
+// The keys that a rewrite has yet to emit are due results.
+void ContinueSinkRewrites(const proto::Manifest& previous, const std::vector<proto::PartSaved>& parts,
+                          uint64_t released_checkpoint_id, proto::Manifest& manifest) {
+  for (proto::SinkRewrite rewrite : previous.sink_rewrites()) {
+    if (!rewrite.has_last_checkpoint_id() && std::ranges::none_of(parts, &proto::PartSaved::has_due_results))
+      rewrite.set_last_checkpoint_id(manifest.checkpoint_id());
+    if (!rewrite.has_last_checkpoint_id() || rewrite.last_checkpoint_id() > released_checkpoint_id)
+      *manifest.add_sink_rewrites() = std::move(rewrite);
+  }
+}
+
 }  // namespace
 
 proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector<proto::PartSaved>& parts,
@@ -100,6 +111,7 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   manifest.set_is_final(parts.front().is_final());
   manifest.set_pauses_input(previous.pauses_input() && std::ranges::any_of(parts, &proto::PartSaved::has_due_results));
   manifest.set_holds_results(previous.holds_results() && std::ranges::any_of(parts, &proto::PartSaved::has_shared_log));
+  ContinueSinkRewrites(previous, parts, released_checkpoint_id, manifest);
   AddStatistics(manifest.spec(), parts, *manifest.mutable_statistics());
 
   const uint64_t unneeded_checkpoint_id = FindLastUnneededCheckpoint(previous.pending(), released_checkpoint_id);

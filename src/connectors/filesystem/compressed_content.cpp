@@ -42,6 +42,7 @@ class CompressedContent final : public FileContent {
   }
 
   bool IsTruncated() const override { return is_truncated_; }
+  uint64_t GetStoredSize(uint64_t /*content_size*/) const override { return stored_size_; }
 
  private:
   struct SpilledBlock {
@@ -121,6 +122,7 @@ class CompressedContent final : public FileContent {
       if (input_size > 0 || count > 0) continue;
       is_truncated_ = file_position_ > 0 && !stream.decompressor->IsAtFrameEnd();
       content_size_ = stream_position_;
+      stored_size_ = file_position_;
     }
     return size;
   }
@@ -133,6 +135,7 @@ class CompressedContent final : public FileContent {
   uint64_t file_position_ = 0;                                    // What the decompressor has consumed.
   uint64_t stream_position_ = 0;                                  // What it has produced.
   uint64_t content_size_ = std::numeric_limits<uint64_t>::max();  // Until the end has been seen.
+  uint64_t stored_size_ = 0;                                      // Once it has been seen.
   std::list<SpilledBlock> spilled_blocks_;
   uint64_t content_position_ = 0;
   std::string content_;  // What the caller may read again.

@@ -28,6 +28,9 @@ class FileContent {
   // Whether the content ends within a compressed member or frame. It is known once Read has reached the end.
   virtual bool IsTruncated() const { return false; }
 
+  // Returns the size that the file had when Read found the end of the content at `content_size`.
+  virtual uint64_t GetStoredSize(uint64_t content_size) const { return content_size; }
+
   // Promises that no later Read starts before `position`.
   virtual void DiscardBefore(uint64_t /*position*/) {}
 };

@@ -121,10 +121,19 @@ class FileReader final : public PartitionReader {
       const std::string_view bytes(buffer.data(), content_->Read(cursor_.position - tail_size, buffer));
       if (!cursor_.tail.Matches(bytes)) ThrowChangedFile();
       const bool is_content_end = bytes.size() < buffer.size();
-      const bool is_file_end = is_content_end && !content_->IsTruncated();
+      const uint64_t stored_size = content_->GetStoredSize(cursor_.position - tail_size + bytes.size());
+      const bool is_shortened = is_content_end && stored_size < file_->min_size;
+      const bool is_file_end = is_content_end && !is_shortened && !content_->IsTruncated();
       chunk->bytes = bytes.substr(tail_size);
       const SplitResult split = splitter_->Split(chunk->bytes, is_file_end, chunk->records, chunk->storage);
       if (split.byte_count == 0 && !is_content_end) continue;
+      if (split.byte_count == 0 && is_shortened) {
+        throw JobError(
+            "the file ends after {} bytes, but had {} when the job listed it, so rows could be lost. Give every node "
+            "the "
+            "whole file, wait until nothing writes it, and resume the job",
+            stored_size, file_->min_size);
+      }
       splitter_->RemoveUnnumberedRecords(cursor_.offset, chunk->records);
       const bool is_complete = is_file_end && split.byte_count == chunk->bytes.size();
       const bool is_truncated = split.byte_count == 0 && !is_complete;

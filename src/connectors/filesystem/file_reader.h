@@ -20,6 +20,8 @@ struct InputFile {
   std::shared_ptr<const RecordSkips> skips;
   bool has_topic_offsets = false;  // The job numbers and skips its records as Kafka did (connect_archive.h).
   ObjectPathStyle path_style = ObjectPathStyle::kLocation;
+  // Its size when the attempt began, or 0 if that is unknown. A user may shorten it between attempts.
+  uint64_t min_size = 0;
 };
 
 struct FileChunk : RecordChunk {

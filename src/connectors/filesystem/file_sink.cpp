@@ -113,7 +113,7 @@ class FileCommitter final : public SinkCommitter {
     PartitionCommitPolicies policies;
     const auto add_policy = [&](const FileCommitter* committer) {
       if (committer == nullptr) return;
-      if (const auto& policy = committer->options_->commit_policy) policies[policy->id] = &*policy;
+      if (const auto& policy = committer->options_->commit_policy) policies[policy->table_id] = &*policy;
     };
     add_policy(this);
     for (const auto& committer : output.committers) add_policy(dynamic_cast<const FileCommitter*>(committer.get()));
@@ -165,6 +165,7 @@ std::shared_ptr<const Sink> AssembleFileSink(FileSinkOptions sink_options,
                             .records_checkpoints = true,
                             .needs_watermarks = policy && policy->extract_partition_time,
                             .staged_layout = options->format->GetFileHeader(),
+                            .has_positional_rows = options->extension == "csv",
                             .directory = options->directory,
                             .server_monitor = volume_monitor};
   if (policy && !policy->has_explicit_timing) {

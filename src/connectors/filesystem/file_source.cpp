@@ -20,7 +20,8 @@ namespace lockstep {
 namespace {
 
 // A partition's name is its path below `root`, and its descriptor holds the size, the modification time and, after
-// release 0.2.0, the RecordNumbering. That of an S3 object with ObjectPathStyle::kKey ends with another 1.
+// release 0.2.0, the RecordNumbering. After release 0.4.0, it ends with whether the path has ObjectPathStyle::kKey, and
+// with InputFile::min_size.
 std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::path& root,
                                                          const PartitionInfo& partition) {
   InputFile file{.path = ResolveFileName(root, partition.name)};
@@ -28,16 +29,16 @@ std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::
   bool has_key_style = false;
   std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms >>
       numbering.continues_after_syntax_error >> numbering.includes_blank_lines >> numbering.min_blank_line_offset >>
-      has_key_style;
+      has_key_style >> file.min_size;
   file.path_style = has_key_style ? ObjectPathStyle::kKey : ObjectPathStyle::kLocation;
   file.partition_name = FormatSkipName(partition.name, numbering);
   return {std::move(file), numbering};
 }
 
 std::string FormatDescriptor(const InputFile& file, const RecordNumbering& numbering) {
-  return fmt::format("{} {} {:d} {:d} {}{}", file.size, file.modification_time_ms,
+  return fmt::format("{} {} {:d} {:d} {} {:d} {}", file.size, file.modification_time_ms,
                      numbering.continues_after_syntax_error, numbering.includes_blank_lines,
-                     numbering.min_blank_line_offset, file.path_style == ObjectPathStyle::kKey ? " 1" : "");
+                     numbering.min_blank_line_offset, file.path_style == ObjectPathStyle::kKey, file.min_size);
 }
 
 // Opens its reader in the first read, which may block and throw.
@@ -84,17 +85,22 @@ class FileSource final : public Source {
       std::vector<PartitionInfo> partitions;
       partitions.reserve(files.size());
       // A suggested entry names the blank lines also if the format counts them, since its options may still change.
-      std::string suffix = fmt::format(" 1 {:d}", table_->is_csv() && !has_optional_blank_lines_);
-      if (IsS3Location(table_->listing().root().native())) suffix += " 0 1";
+      const std::string suffix = fmt::format(" 1 {:d} 0 {:d}", table_->is_csv() && !has_optional_blank_lines_,
+                                             IsS3Location(table_->listing().root().native()));
       for (const auto& [name, status] : files) {
         table_->CheckPartitionValues(name);
-        partitions.emplace_back(DescribeFile(name, status)).descriptor += suffix;
+        partitions.emplace_back(DescribeFile(name, status)).descriptor += fmt::format("{} {}", suffix, status.size);
         UpdateRecordNumbering(0, partitions.back());
       }
       return partitions;
     }
-    for (const PartitionInfo& partition : known) {
-      if (files.erase(partition.name) == 0 && !MayHaveMatchedEarlier(GetPath(partition.name))) {
+    std::vector<PartitionInfo> partitions = known;
+    for (PartitionInfo& partition : partitions) {
+      if (const auto entry = files.extract(partition.name)) {
+        auto [file, numbering] = ParseFilePartition({}, partition);
+        file.min_size = entry.mapped().size;
+        partition.descriptor = FormatDescriptor(file, numbering);
+      } else if (!MayHaveMatchedEarlier(GetPath(partition.name))) {
         throw JobError("file {} of table '{}' has disappeared; restore it or start a new job",
                        GetPath(partition.name).string(), table_->name());
       }
@@ -104,7 +110,7 @@ class FileSource final : public Source {
       spdlog::warn("table '{}' does not read {} file(s) that appeared after the job started, such as {}",
                    table_->name(), files.size(), files.begin()->first);
     }
-    return known;
+    return partitions;
   }
 
   void UpdateUnreadRecords(int64_t unread_offset, PartitionInfo& partition) const override {

@@ -1,7 +1,6 @@
 #include "connectors/filesystem/partition_commit.h"
 
 #include <absl/strings/str_replace.h>
-#include <xxhash.h>
 
 #include <map>
 
@@ -15,6 +14,9 @@ namespace {
 
 constexpr std::string_view kOpenPartitionPrefix = "_lockstep/open/";
 constexpr std::string_view kOpenTimeName = "time";
+constexpr TableId kUnknownTableId = -1;
+
+using MarkKeys = std::map<TableId, std::string>;  // The last mark of each table in one partition.
 
 class PartitionTimeExtractor {
  public:
@@ -74,27 +76,24 @@ bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, con
   return open_time && output.wall_time_ms - std::stoll(*open_time) > policy.delay_ms;
 }
 
-// A mark of an earlier release or of an edited policy belongs to each policy that can have written the partition.
+// Returns the current policies of the tables that have marked `directory`. A mark of release 0.4.0 names no table, so
+// it belongs to each policy that can have written the partition, unless only a table that has left has marked it since.
 std::vector<const PartitionCommitPolicy*> FindMarkPolicies(const PartitionCommitPolicies& policies,
-                                                           const std::string& policy_id, const std::string& directory) {
-  if (policies.contains(policy_id)) return {policies.at(policy_id)};
+                                                           const MarkKeys& mark_keys, const std::string& directory) {
+  std::vector<const PartitionCommitPolicy*> table_policies;
+  for (const auto& [table_id, key] : mark_keys) {
+    if (policies.contains(table_id)) table_policies.push_back(policies.at(table_id));
+  }
+  if (!mark_keys.contains(kUnknownTableId) || (table_policies.empty() && mark_keys.size() > 1)) return table_policies;
   std::vector<const PartitionCommitPolicy*> all_policies;
   for (const auto& [id, policy] : policies) all_policies.push_back(policy);
   std::vector<const PartitionCommitPolicy*> matching_policies = all_policies;
   std::erase_if(matching_policies, [&](const PartitionCommitPolicy* policy) {
     return policy->extract_partition_time && !policy->extract_partition_time(directory);
   });
-  return matching_policies.empty() ? all_policies : matching_policies;
-}
-
-std::string ComputePolicyId(OptionReader& options, const PartitionCommitPolicy& policy) {
-  std::string text =
-      fmt::format("{}\n{}\n{}", policy.success_file_name, policy.delay_ms, !policy.extract_partition_time);
-  for (const char* key : {"sink.partition-commit.watermark-time-zone", "partition.time-extractor.timestamp-pattern",
-                          "partition.time-extractor.timestamp-formatter"}) {
-    text += '\n' + options.FindString(key).value_or("");
-  }
-  return fmt::format("{:08x}", static_cast<uint32_t>(XXH3_64bits(text.data(), text.size())));
+  if (matching_policies.empty()) return all_policies;
+  matching_policies.insert(matching_policies.end(), table_policies.begin(), table_policies.end());
+  return matching_policies;
 }
 
 }  // namespace
@@ -102,6 +101,7 @@ std::string ComputePolicyId(OptionReader& options, const PartitionCommitPolicy& 
 std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& options) {
   const std::string name_key = "sink.partition-commit.success-file.name";
   PartitionCommitPolicy policy{
+      .table_id = options.table().table_index,
       .success_file_name = options.FindString(name_key).value_or("_SUCCESS"),
       .delay_ms = options.GetDurationMs("sink.partition-commit.delay", 0),
       .time_zone = TimeZone::Load(options.FindString("sink.partition-commit.watermark-time-zone").value_or("UTC")),
@@ -117,39 +117,38 @@ std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& opt
   options.GetChoice("sink.partition-commit.policy.kind", {"success-file"});
   policy.has_explicit_timing =
       options.FindString("sink.partition-commit.trigger") || options.FindString("sink.partition-commit.delay");
-  policy.id = ComputePolicyId(options, policy);
   return policy;
 }
 
 void MarkPartitionOpen(ObjectStore& store, const PartitionCommitPolicy& policy, const std::string& directory,
                        uint64_t checkpoint_id) {
-  CreateObject(store, fmt::format("{}{}{:012}-{}", kOpenPartitionPrefix, directory, checkpoint_id, policy.id), "");
+  CreateObject(store, fmt::format("{}{}{:012}-{}", kOpenPartitionPrefix, directory, checkpoint_id, policy.table_id),
+               "");
 }
 
 std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicies& policies,
                                             const PublishedOutput& output) {
   if (policies.empty()) return {};
-  std::map<std::string, std::map<std::string, std::string>> last_mark_keys;  // By directory and policy id.
+  std::map<std::string, MarkKeys> last_mark_keys;  // By directory.
   for (const ObjectInfo& mark : store.List(std::string(kOpenPartitionPrefix), "")) {
     const std::string parent = GetKeyDirectory(mark.key);
     const std::string name = mark.key.substr(parent.size());
     size_t digit_count = 0;
     if (name == kOpenTimeName || std::stoull(name, &digit_count) > output.checkpoint_id) continue;
-    const std::string policy_id = name.substr(std::min(digit_count + 1, name.size()));
-    std::string& last_key = last_mark_keys[parent.substr(kOpenPartitionPrefix.size())][policy_id];
+    const TableId table_id = digit_count == name.size() ? kUnknownTableId : std::stoi(name.substr(digit_count + 1));
+    std::string& last_key = last_mark_keys[parent.substr(kOpenPartitionPrefix.size())][table_id];
     if (!last_key.empty()) store.Delete(last_key);  // One mark is enough.
     last_key = mark.key;
   }
   std::vector<DuePartition> partitions;
   for (const auto& [directory, marks] : last_mark_keys) {
     DuePartition partition{directory, {GetOpenTimeKey(directory)}};
-    bool is_due = true;
-    for (const auto& [policy_id, key] : marks) {
-      partition.mark_keys.push_back(key);
-      for (const PartitionCommitPolicy* policy : FindMarkPolicies(policies, policy_id, directory)) {
-        is_due &= IsPartitionDue(store, *policy, output, directory);
-        partition.success_file_names.insert(policy->success_file_name);
-      }
+    for (const auto& [table_id, key] : marks) partition.mark_keys.push_back(key);
+    const std::vector<const PartitionCommitPolicy*> mark_policies = FindMarkPolicies(policies, marks, directory);
+    bool is_due = !mark_policies.empty();
+    for (const PartitionCommitPolicy* policy : mark_policies) {
+      is_due &= IsPartitionDue(store, *policy, output, directory);
+      partition.success_file_names.insert(policy->success_file_name);
     }
     if (is_due) partitions.push_back(std::move(partition));
   }

@@ -11,13 +11,14 @@
 #include "store/object_store.h"
 #include "types/time_zone.h"
 
-// Success files. A publisher marks a partition as open before it writes there. The leader writes the success file of
-// an open partition once that is due under the policy of each mark, and deletes the marks. Functions that take a store
-// block.
+// Success files. A publisher marks a partition as open for its table before it writes there. The leader writes the
+// success file of an open partition once that is due under the current policy of each of those tables, and deletes the
+// marks. A partition stays open if all its tables have left the path, since it may be partial. Functions that take a
+// store block.
 namespace lockstep {
 
 struct PartitionCommitPolicy {
-  std::string id;              // A hash of the options.
+  TableId table_id = 0;
   std::string sink_directory;  // See SinkProperties::directory.
   std::string success_file_name;
   int64_t delay_ms = 0;
@@ -39,8 +40,8 @@ struct DuePartition {
   std::set<std::string> success_file_names;
 };
 
-// Those of all tables that write a path, by id.
-using PartitionCommitPolicies = std::map<std::string, const PartitionCommitPolicy*>;
+// Those of all tables that write a path, by table.
+using PartitionCommitPolicies = std::map<TableId, const PartitionCommitPolicy*>;
 
 std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicies& policies,
                                             const PublishedOutput& output);

@@ -6,7 +6,6 @@ import pytest
 from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options
-from known_bugs import mark_known_bug
 
 
 def format_periodic_sink(name, delay, time_pattern, path):
@@ -25,8 +24,8 @@ def format_periodic_sink(name, delay, time_pattern, path):
 @pytest.mark.parametrize(
     "daily_paths",
     [
-        pytest.param(["output/results", None], marks=mark_known_bug(663)),
-        pytest.param(["output/results", "output/daily"], marks=mark_known_bug(663)),
+        ["output/results", None],
+        ["output/results", "output/daily"],
         ["output/results", "output/results"],
         ["output/daily", None],
     ],
@@ -50,3 +49,21 @@ def test_a_partial_day_gets_no_success_file(daily_paths, kafka, driver, tmp_path
             job.stop()
     assert list(tmp_path.glob("output/*/kind=daily/*/part-*"))
     assert not list(tmp_path.glob("output/*/kind=daily/*/_SUCCESS"))
+
+
+def test_a_partition_follows_its_table_through_a_rename_and_a_shorter_delay(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(
+        topic, [Message(json.dumps({"id": 0, "event_time": f"1970-01-01 0{hour}:00:00"})) for hour in (0, 5)]
+    )
+    sql = f"""CREATE TABLE events (id INT, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+        WITH ({format_options(get_table_options(kafka, topic))});"""
+    sql += format_periodic_sink("hourly", "1 d", "yyyy-MM-dd HH:00:00", "output/results")
+    (tmp_path / "job.sql").write_text(sql)
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: len(list(tmp_path.glob("output/results/kind=*/*"))) == 2, "both partitions")
+        job.stop()
+    assert not list(tmp_path.glob("output/**/_SUCCESS"))
+    (tmp_path / "job.sql").write_text(sql.replace(" hourly ", " renamed ").replace("'1 d'", "'1 h'"))
+    with RunningJob(tmp_path, "--allow-changes") as job:
+        job.wait_until(lambda: list(tmp_path.glob("output/**/_SUCCESS")), "the first hour's success file")
