@@ -71,6 +71,7 @@ struct PublisherOptions {
   MarkerBaseline baseline;
   // Of earlier attempts. Publish throws JobError if the destination has lost one.
   std::vector<PublishedUnit> published_units;
+  uint64_t attempt_id = 0;  // 0 for a command outside a job.
 };
 
 struct SinkClaim {

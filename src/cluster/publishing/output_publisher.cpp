@@ -280,7 +280,8 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
       .is_s3_endpoint_confirmed = context_.options.has_s3_store,
       .stop_token = stop_source_.get_token(),
       .baseline = baselines_.at(destination_id),
-      .published_units = DecodePublishedUnits(job_.published_units(), FindDestinationId(job_, destination_id))};
+      .published_units = DecodePublishedUnits(job_.published_units(), FindDestinationId(job_, destination_id)),
+      .attempt_id = job_.attempt_id()};
   publisher = sink.GetProperties().needs_stored_progress
                   ? CreateStoredProgressPublisher(sink.GetCommitter().CreatePublisher(options), context_.store,
                                                   *plan_->logical_plan.tables[destination_id],

@@ -43,11 +43,12 @@ void LockUnit(PostgresConnection& connection, const std::vector<std::string>& un
 }
 
 void LockDestination(PostgresConnection& connection, uint64_t destination_id, const PublisherOptions& publisher) {
-  // A shared lock with two keys tells the attempt of each session. A command outside a job has none.
-  const bool has_attempt = publisher.destination_id.has_value();
+  // A shared lock with two keys tells the attempt of each session, also among copies of the job. A command outside a
+  // job has none.
+  const bool has_attempt = publisher.attempt_id != 0;
   const std::vector<std::string> attempt_keys = {
       std::to_string(destination_id & INT32_MAX),
-      std::to_string(publisher.history.IdentifyCheckpoint(UINT64_MAX).branch_id & INT32_MAX)};
+      std::to_string((publisher.history.IdentifyCheckpoint(UINT64_MAX).branch_id + publisher.attempt_id) & INT32_MAX)};
   if (has_attempt) connection.ExecuteStatement("SELECT pg_advisory_xact_lock_shared($1::int, $2::int)", attempt_keys);
   const bool ends_stale_holders =
       has_attempt &&

@@ -1,9 +1,12 @@
 """The rules, triggers and foreign keys of a 'jdbc' sink's table see the earlier rows of all transactions."""
 
+import os
+import signal
 import threading
 
 import pytest
 from background_process import RunningJob
+from cluster_client import wait_for_nodes
 from fault_proxies import run_postgres_proxy
 from lockstep_command import run_lockstep
 from postgres_jobs import write_copy_job
@@ -52,23 +55,29 @@ def test_foreign_key_finds_a_row_of_an_earlier_part(tmp_path, database):
     assert database.count_rows("invoices") == row_count
 
 
-def test_stale_holder_of_the_lock_is_ended(tmp_path, database):
-    """The only node of the second run can wait for the lock before it reaches the shard of the stale session."""
+@pytest.mark.parametrize("keeps_leader", [False, True], ids=["new_leader", "same_leader"])
+def test_stale_holder_of_the_lock_is_ended(tmp_path, database, keeps_leader):
+    """The only node of the next attempt can wait for the lock before it reaches the shard of the stale session."""
     database.execute_sql(f"CREATE TABLE invoices (id integer, amount numeric(8, 2)); {DEDUPLICATIONS['rule']}")
     write_files(tmp_path, "1")
     options = database.get_table_options("invoices")
     is_held, is_released = threading.Event(), threading.Event()
 
     def hold_commit_of_rows():
-        if database.count_rows("pg_locks WHERE relation = 'invoices'::regclass AND mode = 'RowExclusiveLock'"):
+        has_writer = database.count_rows("pg_locks WHERE relation = 'invoices'::regclass AND mode = 'RowExclusiveLock'")
+        if has_writer and not is_held.is_set():
             is_held.set()
             is_released.wait()
 
     with run_postgres_proxy(database.port, hold_commit_of_rows) as proxy:
         try:
             write_copy_job(tmp_path, FILE_SOURCE, options | {"url": database.get_url(proxy.server_address[1])})
-            with RunningJob(tmp_path, "--nodes", 3) as job:
+            with RunningJob(tmp_path, "--nodes", 3, "--api", "127.0.0.1:0") as job:
                 job.wait_until(is_held.is_set, "a transaction with rows")
+                if keeps_leader:
+                    for node in wait_for_nodes(tmp_path, 3)[1:]:
+                        os.kill(job.find_node_process_id(node["id"]), signal.SIGKILL)
+                    job.wait_for_exit(0)
             write_copy_job(tmp_path, FILE_SOURCE, options)
             run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1)
         finally:

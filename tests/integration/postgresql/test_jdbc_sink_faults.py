@@ -116,8 +116,12 @@ def test_lost_commit_requests_and_responses(tmp_path, database, expected_rows):
         finish_job(tmp_path, database, expected_rows)
 
 
-def test_delayed_commit_of_a_stale_writer_neither_blocks_nor_repeats_rows(tmp_path, database, expected_rows):
-    database.execute_sql(SCHEMA)
+@pytest.mark.parametrize("has_trigger", [False, True], ids=["concurrent", "serial"])
+def test_delayed_commit_of_a_stale_writer_neither_blocks_nor_repeats_rows(
+    tmp_path, database, expected_rows, has_trigger
+):
+    """With a trigger, the two sinks of `counts` take turns, so only one of them reaches its commit."""
+    database.execute_sql(SCHEMA + ("" if has_trigger else "DROP TRIGGER row_behind_marker ON counts"))
     write_job(tmp_path, database.get_table_options)
     with RunningJob(tmp_path) as job:
         job.wait_for_checkpoints(1)
@@ -131,7 +135,7 @@ def test_delayed_commit_of_a_stale_writer_neither_blocks_nor_repeats_rows(tmp_pa
     with run_postgres_proxy(database.port, hold_commit) as proxy:
         write_proxied_job(tmp_path, database, proxy)
         with RunningJob(tmp_path) as job:
-            job.wait_until(lambda: len(held_threads) >= 3, "an open transaction of each sink")
+            job.wait_until(lambda: len(held_threads) >= (2 if has_trigger else 3), "a commit of each sink")
         write_job(tmp_path, database.get_table_options)
         with RunningJob(tmp_path) as job:
             wait_for_more_rows(job, database)
