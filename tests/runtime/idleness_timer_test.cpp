@@ -32,10 +32,19 @@ TEST(IdlenessTimerTest, CountsOnlyObservedSilenceSinceTheLastRecord) {
 }
 
 TEST(IdlenessTimerTest, RetryDelayDependsOnTheOutage) {
-  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.outage_duration = 4s}), 0s), 8s);
-  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.outage_duration = 1h}), 0s), 120s);
-  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.has_new_leader = true}), 0s), 5s);
-  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.outage_duration = 2s, .has_new_leader = true}), 0s), 120s);
+  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.outage_duration = 4s}), 0s), 9s);
+  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.outage_duration = 1h}), 0s), 121s);
+  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.has_new_leader = true}), 0s), 6s);
+  EXPECT_EQ(FindExpiryTime(MakeTimerAfter({.outage_duration = 2s, .has_new_leader = true}), 0s), 121s);
+}
+
+TEST(IdlenessTimerTest, WaitsUntilTheLastRetryIsReadable) {
+  constexpr WatermarkOptions kSlowOptions{.idle_timeout_ms = 500, .max_append_delay_ms = 8000};
+  IdlenessTimer timer(kSlowOptions, 0, 0s);
+  EXPECT_EQ(FindExpiryTime(timer, 0s), 500ms);
+  timer.RecordRead(ReadStatus::kData, true, {.outage_duration = 3s}, 0s);
+  EXPECT_EQ(FindExpiryTime(timer, 0s), 14s);
+  EXPECT_EQ(FindExpiryTime(IdlenessTimer(kSlowOptions, timer.GetSavedSilenceMs(7s, false), 0s), 0s), 7s);
 }
 
 TEST(IdlenessTimerTest, ReportsEachOutageOnce) {
@@ -55,10 +64,10 @@ TEST(IdlenessTimerTest, PartitionThatRejectsWritesIsInAnOutage) {
   EXPECT_TRUE(timer.IsUnwritable());
   timer.RecordRead(ReadStatus::kPending, false, {}, 4s);
   EXPECT_TRUE(timer.IsUnwritable());
-  EXPECT_EQ(timer.GetSavedSilenceMs(4s, false), -120'000);
+  EXPECT_EQ(timer.GetSavedSilenceMs(4s, false), -121'000);
   timer.RecordRead(ReadStatus::kCaughtUp, false, {.outage_duration = 5s}, 5s);
   EXPECT_FALSE(timer.IsUnwritable());
-  EXPECT_EQ(FindExpiryTime(timer, 5s), 15s);
+  EXPECT_EQ(FindExpiryTime(timer, 5s), 16s);
 }
 
 TEST(IdlenessTimerTest, RestartKeepsTheSilenceAndTheRetryDelay) {
@@ -66,8 +75,8 @@ TEST(IdlenessTimerTest, RestartKeepsTheSilenceAndTheRetryDelay) {
     return FindExpiryTime(IdlenessTimer(kOptions, timer.GetSavedSilenceMs(3s, is_in_outage), 0s), 0s);
   };
   EXPECT_EQ(find_expiry_after_restart(IdlenessTimer(kOptions, 700, 0s), false), 300ms);
-  EXPECT_EQ(find_expiry_after_restart(MakeTimerAfter({.outage_duration = 4s}), false), 5s);
-  EXPECT_EQ(find_expiry_after_restart(MakeTimerAfter({}), true), 120s);
+  EXPECT_EQ(find_expiry_after_restart(MakeTimerAfter({.outage_duration = 4s}), false), 6s);
+  EXPECT_EQ(find_expiry_after_restart(MakeTimerAfter({}), true), 121s);
 }
 
 }  // namespace

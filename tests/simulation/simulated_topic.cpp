@@ -25,7 +25,8 @@ class TopicReader final : public PartitionReader {
     response_time_ = scheduler.now() + scheduler.DrawDuration(0s, scheduler.DrawChoice<Duration>({10ms, 500ms, 5s}));
     // As an OutageMonitor does, it reports an earlier outage after which producers may still retry.
     std::erase_if(outages_, [&](const TimeRange& outage) {
-      return outage.end + kRetryDelayFactor * (outage.end - outage.start) < scheduler.now();
+      return outage.end + kRetryDelayFactor * (outage.end - outage.start) + log.options.max_append_delay_ms * 1ms <
+             scheduler.now();
     });
   }
 

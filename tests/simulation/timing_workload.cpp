@@ -141,6 +141,18 @@ void AddCommitTimes(const TopicLog& log, int table_index, std::vector<WatermarkO
   }
 }
 
+void LogTopic(const TopicLog& log) {
+  for (const TimeRange& outage : log.outages)
+    spdlog::info("outage from {} to {} ms", outage.start / 1ms, outage.end / 1ms);
+  for (size_t index = 0; index < log.partitions.size(); ++index) {
+    for (size_t offset = 0; const LoggedRecord& record : log.partitions[index]) {
+      spdlog::info("partition {}, offset {}: {} is appended at {} ms and {} at {} ms", index, offset++, record.payload,
+                   record.append_time / 1ms, record.is_transactional ? "committed" : "readable",
+                   record.readable_time / 1ms);
+    }
+  }
+}
+
 }  // namespace
 
 Workload DrawTimingWorkload(Scheduler& scheduler, Duration end_time) {
@@ -164,6 +176,7 @@ Workload DrawTimingWorkload(Scheduler& scheduler, Duration end_time) {
     spdlog::info("table {}: {} partitions, idle timeout {} ms, append delay {} ms, {} outages", table_index,
                  log.partitions.size(), log.options.idle_timeout_ms, log.options.max_append_delay_ms,
                  log.outages.size());
+    LogTopic(log);
     AddCommitTimes(log, table_index, options.overrides);
     source = CreateTopicSource(workload.plan.tables[table_index], std::move(log), scheduler);
     options.inputs[table_index].partitions = source->ListPartitions({});

@@ -28,7 +28,8 @@ IdlenessTimer::IdlenessTimer(const WatermarkOptions& options, int64_t saved_sile
       retry_timeout_(ConvertToDuration(options.producer_retry_timeout_ms)),
       max_append_delay_(ConvertToDuration(options.max_append_delay_ms)),
       silence_(ConvertToDuration(std::max<int64_t>(saved_silence_ms, 0))),
-      retry_deadline_(now + std::min(ConvertToDuration(std::max<int64_t>(-saved_silence_ms, 0)), retry_timeout_)),
+      retry_deadline_(
+          now + std::min(ConvertToDuration(std::max<int64_t>(-saved_silence_ms, 0)), ComputeRetryWait(retry_timeout_))),
       has_past_outage_(idle_timeout_ != Duration{} && saved_silence_ms < 0) {}
 
 void IdlenessTimer::RecordRead(ReadStatus status, bool has_records, const PartitionObservation& observation,
@@ -48,9 +49,15 @@ void IdlenessTimer::RecordRead(ReadStatus status, bool has_records, const Partit
 
 Duration IdlenessTimer::GetRetryDelay(const PartitionObservation& observation) const {
   // A producer waits for the answer of a leader that has failed until its own request times out.
-  if (IsFailover(observation)) return retry_timeout_;
-  return std::min(observation.has_new_leader ? kHandoverRetryDelay : kRetryDelayFactor * observation.outage_duration,
-                  retry_timeout_);
+  if (IsFailover(observation)) return ComputeRetryWait(retry_timeout_);
+  return ComputeRetryWait(observation.has_new_leader ? kHandoverRetryDelay
+                                                     : kRetryDelayFactor * observation.outage_duration);
+}
+
+// Like any record, the last retry is punctual if it is readable within the maximum append delay.
+Duration IdlenessTimer::ComputeRetryWait(Duration retry_duration) const {
+  const Duration duration = std::min(retry_duration, retry_timeout_);
+  return duration == Duration{} ? duration : duration + max_append_delay_;
 }
 
 Duration IdlenessTimer::GetUnreachableTimeout() const { return max_append_delay_ + kUnreachableTimeout; }
@@ -58,7 +65,8 @@ Duration IdlenessTimer::GetUnreachableTimeout() const { return max_append_delay_
 int64_t IdlenessTimer::GetSavedSilenceMs(Duration now, bool is_in_outage) const {
   if (idle_timeout_ == Duration{}) return 0;
   // The next reader may start after the outage, and then cannot tell whether the leader has changed.
-  const Duration retry_delay = is_in_outage || is_unwritable_ ? retry_timeout_ : retry_deadline_ - now;
+  const Duration retry_delay =
+      is_in_outage || is_unwritable_ ? ComputeRetryWait(retry_timeout_) : retry_deadline_ - now;
   return (retry_delay > Duration{} ? -retry_delay : std::min(silence_, idle_timeout_)) / milliseconds(1);
 }
 

@@ -40,12 +40,13 @@ class IdlenessTimer {
 
  private:
   Duration GetRetryDelay(const PartitionObservation& observation) const;
+  Duration ComputeRetryWait(Duration retry_duration) const;
 
   const Duration idle_timeout_;  // 0 if there is none.
   const Duration retry_timeout_;
   const Duration max_append_delay_;
   Duration silence_{};         // Confirmed since the last record.
-  Duration retry_deadline_{};  // Until then, producers may still retry what they sent during an outage.
+  Duration retry_deadline_{};  // Until then, the retries after an outage may still become readable.
   bool is_unwritable_ = false;
   bool has_expired_ = false;
   bool has_past_outage_ = false;

@@ -97,8 +97,8 @@ class KafkaSource final : public Source, public ExternalSchemaUser {
     if (monitor != nullptr) {
       monitor->SetPartitions(partitions);
     } else {
-      outage_monitor_ = monitor = StartLeaderMonitor(
-          connection_context_->options(), watermark_options_.producer_retry_timeout_ms, partitions, outage_duration);
+      outage_monitor_ = monitor =
+          StartLeaderMonitor(connection_context_->options(), watermark_options_, partitions, outage_duration);
     }
     return monitor;
   }

@@ -23,9 +23,10 @@ constexpr milliseconds kPollInterval{400};  // Well below kMinOutageDuration.
 class LeaderMonitor final : public OutageMonitor {
  public:
   // The connections have a context of their own, so that their failures do not move the node into standby.
-  LeaderMonitor(const KafkaClientOptions& client_options, int64_t retry_timeout_ms,
+  LeaderMonitor(const KafkaClientOptions& client_options, const WatermarkOptions& options,
                 const std::vector<PartitionInfo>& partitions, Duration outage_duration)
-      : retry_timeout_(retry_timeout_ms),
+      : retry_timeout_(options.producer_retry_timeout_ms),
+        max_append_delay_(options.max_append_delay_ms),
         cancellation_(::eventfd(0, EFD_CLOEXEC)),
         client_(std::make_shared<ConnectionContext>(client_options), cancellation_.get()) {
     if (!cancellation_.is_open()) throw TransientError("cannot create an event descriptor: errno {}", errno);
@@ -75,7 +76,8 @@ class LeaderMonitor final : public OutageMonitor {
     const Clock::time_point now = Clock::now();
     const auto gap = std::chrono::duration_cast<milliseconds>(now - std::exchange(available_time_, now));
     if (gap < kMinOutageDuration) return;
-    retry_deadline_ = std::max(retry_deadline_, now + std::min(kRetryDelayFactor * gap, retry_timeout_));
+    retry_deadline_ =
+        std::max(retry_deadline_, now + std::min(kRetryDelayFactor * gap, retry_timeout_) + max_append_delay_);
   }
 
   // Returns whether every partition has a leader that responds, and enough in-sync replicas. Blocks. The readers and
@@ -103,6 +105,7 @@ class LeaderMonitor final : public OutageMonitor {
   }
 
   const milliseconds retry_timeout_;
+  const milliseconds max_append_delay_;
   const FileDescriptor cancellation_;
   KafkaClient client_;  // Only the thread uses it and `replica_requirements_`.
   ReplicaRequirements replica_requirements_;
@@ -110,16 +113,17 @@ class LeaderMonitor final : public OutageMonitor {
   mutable std::mutex mutex_;  // Guards the next three members.
   std::vector<std::string> topic_names_;
   Clock::time_point available_time_;  // Of the last successful poll.
-  Clock::time_point retry_deadline_;  // Until then, producers may retry after an outage that has ended.
+  Clock::time_point retry_deadline_;  // Until then, the retries after an outage may become readable.
   std::jthread thread_;
 };
 
 }  // namespace
 
-std::shared_ptr<OutageMonitor> StartLeaderMonitor(const KafkaClientOptions& client_options, int64_t retry_timeout_ms,
+std::shared_ptr<OutageMonitor> StartLeaderMonitor(const KafkaClientOptions& client_options,
+                                                  const WatermarkOptions& options,
                                                   const std::vector<PartitionInfo>& partitions,
                                                   Duration outage_duration) {
-  return std::make_shared<LeaderMonitor>(client_options, retry_timeout_ms, partitions, outage_duration);
+  return std::make_shared<LeaderMonitor>(client_options, options, partitions, outage_duration);
 }
 
 }  // namespace lockstep

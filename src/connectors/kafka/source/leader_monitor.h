@@ -8,8 +8,9 @@
 namespace lockstep {
 
 // Returns a monitor whose thread polls the leaders of `partitions`. It starts as after SetOutage(outage_duration).
-// Producers are assumed to retry for at most `retry_timeout_ms` after an outage.
-std::shared_ptr<OutageMonitor> StartLeaderMonitor(const KafkaClientOptions& client_options, int64_t retry_timeout_ms,
+// `options` tell how long after an outage the retries of producers can become readable.
+std::shared_ptr<OutageMonitor> StartLeaderMonitor(const KafkaClientOptions& client_options,
+                                                  const WatermarkOptions& options,
                                                   const std::vector<PartitionInfo>& partitions,
                                                   Duration outage_duration);
 
