@@ -16,9 +16,10 @@ a start or a skip.
 
 - Using the epoch as that of the previous record. A leader that has written nothing in its epoch would give a false truncation.
 
-**Cost.** Four bytes for each partition. A position that follows a skipped range, or that release 0.2.0 has listed, still has no
-epoch until its first batch. No fix exists for the second, since nothing recorded its epoch. After a skip, the offsets from the log's start
-to the position are all listed in `scan.skip.records`, so only a truncation below the expired offsets could pass an unlisted record.
+**Cost.** Four bytes for each partition. A position that release 0.2.0 has listed has no epoch until its first batch. No fix exists for that, since nothing recorded its epoch.
+
+**A position after a skipped range** had none either, so a log that was truncated below the range and then refilled lost records unnoticed. `LogPosition::max_previous_epoch` now has the same
+bound after a skip as after a listing, and replaces the listing's own field. A flag of the resume token stores it. `test_truncation_directly_after_a_skipped_range_fails_the_job` shows it on a broker.
 
 **A restart after the damaged batch** hid the overlap: with a base offset of 7 instead of 5, the job read 18 of 20 records and reported nothing.
 No restart is needed if the false end is a real batch boundary, as always with batches of one record. So storing the batch's bounds in the resume token,

@@ -48,6 +48,21 @@ TEST(LogDivergenceTest, ListedEpochWithoutRecordsContinues) {
   EXPECT_EQ(state.MakeFetch(4, 1000).last_fetched_epoch, -1);
 }
 
+TEST(LogDivergenceTest, TruncationBelowTheEndOfASkipFails) {
+  const LogPosition end{.offset = 100, .max_previous_epoch = 3};
+  PrefetchState state(std::make_shared<KafkaPartition>(), {}, true);
+  state.ResumeAt(end);
+  EXPECT_EQ(state.MakeFetch(4, 1000).last_fetched_epoch, 3);
+  EXPECT_THROW(state.AcceptResponse({.diverging_offset = 50}, {}), JobError);
+
+  for (const std::string& token : {MakeResumeToken({}, end), MakeResumeToken(end, {101, 3})}) {
+    PrefetchState restored_state(std::make_shared<KafkaPartition>(), ResolveReadPosition({}, {token, 100}), true);
+    EXPECT_EQ(restored_state.MakeFetch(4, 1000).last_fetched_epoch, 3);
+    restored_state.AcceptResponse({.diverging_offset = 100}, {});
+    EXPECT_EQ(restored_state.MakeFetch(4, 1000).offset, 100);
+  }
+}
+
 TEST(LogDivergenceTest, OnlyTheFirstFetchMayBeginInsideABatch) {
   PrefetchState state(std::make_shared<KafkaPartition>(), {.offset = 1}, true);
   EXPECT_TRUE(state.AcceptResponse(MakeFetched(MakeBatch({.base_offset = 0, .values = {"a", "b"}})), {}));

@@ -10,20 +10,24 @@ namespace lockstep {
 namespace {
 
 constexpr int64_t kRecordCount = 60;
+constexpr char kLogAppendTimeAttribute = 8;
 
-// A log with one record in each batch, of three transactional producers and a plain one. Batches are 2 s apart.
+// A log with one record in each batch, of three transactional producers and a plain one. Batches are 2 s apart, or with
+// LogAppendTime 40 minutes.
 struct RandomLog {
   explicit RandomLog(std::mt19937_64& random) {
+    const bool has_log_append_time = random() % 2 == 0;
     std::map<int64_t, int64_t> first_offsets;  // Of the open transactions, by producer id.
     for (int64_t offset = 0; offset < kRecordCount || !first_offsets.empty(); ++offset) {
       const int64_t producer_id =
           offset < kRecordCount ? static_cast<int64_t>(random() % 4) - 1 : first_offsets.begin()->first;
-      const int64_t timestamp = 2000 * offset;
+      const int64_t timestamp = (has_log_append_time ? 2'400'000 : 2000) * offset;
       const bool is_marker = first_offsets.contains(producer_id) && (offset >= kRecordCount || random() % 5 == 0);
       std::string& batch = batches.emplace_back(is_marker ? MakeTransactionMarker(offset, producer_id, true)
                                                           : MakeBatch({offset, {"a"}, producer_id}));
       StoreBigEndian(timestamp, &batch[27]);
       StoreBigEndian(timestamp, &batch[35]);
+      if (has_log_append_time) batch[22] |= kLogAppendTimeAttribute;
       SealBatch(batch);
       if (is_marker) {
         marker_times[first_offsets.extract(producer_id).mapped()] = timestamp;
@@ -67,7 +71,11 @@ TEST(TransactionMarkersTest, ReadableTimesDoNotDependOnFetchesBudgetsOrRestarts)
       while (!cursor.IsFinished() && random() % 20 != 0) {
         if (state.NeedsMarkerScan(budget)) {
           ASSERT_EQ(state.GetOpenTransactionAge({}), std::nullopt);
-          state.AcceptMarkerScan(log.Fetch(state.MakeMarkerScan(0).offset, draw_batch_count()), {});
+          if (random() % 10 == 0) {
+            ASSERT_THROW(state.AcceptMarkerScan({.error = KafkaError::kOffsetOutOfRange}, {}), TransientError);
+          } else {
+            state.AcceptMarkerScan(log.Fetch(state.MakeMarkerScan(0).offset, draw_batch_count()), {});
+          }
         } else if (state.CanFetch(budget)) {
           state.AcceptResponse(log.Fetch(state.MakeFetch(0, budget).offset, draw_batch_count()), {});
         }
@@ -111,6 +119,15 @@ TEST_F(HeldFetchTest, IsReleasedIfItsMarkerIsCorrupt) {
   state_.AcceptMarkerScan(MakeFetched(marker, 3), {});
   EXPECT_EQ(state_.TakeFetches().size(), 1);
   EXPECT_TRUE(state_.TakeTransactionEnds().empty());
+}
+
+TEST_F(HeldFetchTest, IsReportedAsLostIfItHasExpiredDuringTheScan) {
+  EXPECT_THROW(state_.AcceptMarkerScan({.error = KafkaError::kOffsetOutOfRange}, {}), TransientError);
+  EXPECT_TRUE(state_.TakeFetches().empty());
+  ASSERT_TRUE(state_.CanFetch(1));
+  EXPECT_EQ(state_.MakeFetch(0, 1).offset, 0);
+  state_.AcceptResponse({.error = KafkaError::kOffsetOutOfRange}, {});
+  EXPECT_EQ(state_.gap(), PrefetchState::Gap::kOffsetOutOfRange);
 }
 
 TEST_F(HeldFetchTest, IsReleasedIfTheScanStaysEmpty) {

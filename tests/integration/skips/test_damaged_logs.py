@@ -8,7 +8,7 @@ import struct
 import pytest
 from background_process import RunningJob
 from compacted_topics import COMPACTION_SETTINGS
-from event_jobs import ObservedJob, verify_job, write_event_job
+from event_jobs import ObservedJob, read_audit, verify_job, write_event_job
 from fault_proxies import run_kafka_proxy
 from idle_partition_jobs import produce_events
 from kafka_cluster import KafkaCluster
@@ -142,6 +142,28 @@ def test_job_keeps_its_windows_after_a_truncation(order, require_micromamba, tmp
                 job.stop()
         verify_job(tmp_path, expected_status=FAILED_STATUS)
         assert "must keep its entry" in run_job(write_event_job(tmp_path, source), FAILED_STATUS).stderr
+
+
+def test_truncation_directly_after_a_skipped_range_fails_the_job(require_micromamba, tmp_path):
+    """The job skips the expired offsets 2 to 5. The broker then restarts from a copy that ends at offset 2."""
+    with KafkaCluster(tmp_path / "kafka") as kafka, KafkaDriver(kafka.get_bootstrap_servers()) as driver:
+        topic = create_topic(driver)
+        source = get_table_options(kafka, topic)
+        driver.produce(topic, make_messages([0, 1]))
+        run_until_ids(write_job(tmp_path, source), [0, 1])
+        flushed_size = get_log_path(kafka, topic).stat().st_size
+        driver.produce(topic, make_messages(range(2, 6)))
+        driver.delete_records(topic, 0, before_offset=5)
+        source |= {"scan.skip.records": f"{topic}-0:2-5"}
+        with RunningJob(write_job(tmp_path, source)) as job:
+            job.wait_until(lambda: read_audit(tmp_path, "--records"), "the skip")
+            job.stop()
+        kafka.brokers[0].stop()
+        os.truncate(get_log_path(kafka, topic), flushed_size)
+        (kafka.directory / "node-0/log-start-offset-checkpoint").unlink()
+        kafka.start_all()
+        driver.produce(topic, make_messages(range(10, 20)), NEW_PRODUCER)
+        assert run_for_remedy(tmp_path) == {"scan.skip.truncations": f"{topic}-0:2"}
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])

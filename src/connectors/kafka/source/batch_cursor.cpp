@@ -69,6 +69,7 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_
     }
     position_.offset = std::max(position_.offset, std::min(batch.next_offset(), partition_->stop_offset));
     position_.previous_epoch = batch.leader_epoch();
+    position_.max_previous_epoch = -1;
     const bool has_later_part = fetches_.front().is_split_batch && fetches_.front().GetBatchByteCount() > batch.size();
     position_.is_batch_end = position_.offset == batch.next_offset() && !has_later_part;
     RemoveBatch(batch.size());
@@ -80,10 +81,12 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_
   return chunk;
 }
 
-std::unique_ptr<KafkaChunk> BatchCursor::SkipOffsets(int64_t end_offset, std::string reason) {
+std::unique_ptr<KafkaChunk> BatchCursor::SkipOffsets(const LogPosition& end, std::string reason) {
   LOCKSTEP_CHECK(fetches_.empty(), "{} bytes precede the skipped offsets", buffered_byte_count_);
   const LogPosition begin = position_;
-  position_ = {.offset = std::min(end_offset, partition_->stop_offset), .transaction_end_ms = begin.transaction_end_ms};
+  position_ = {.offset = std::min(end.offset, partition_->stop_offset),
+               .transaction_end_ms = begin.transaction_end_ms,
+               .max_previous_epoch = end.max_previous_epoch};
   auto chunk = std::make_unique<KafkaChunk>();
   chunk->partition = partition_;
   chunk->next_offset = position_.offset;

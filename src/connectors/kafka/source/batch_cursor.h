@@ -38,7 +38,7 @@ class BatchCursor {
   std::unique_ptr<KafkaChunk> ReadChunk(size_t max_bytes, size_t max_batch_bytes = SIZE_MAX);
 
   // Returns a chunk without records that reports the offsets up to `end_offset` as skipped. Requires no buffered bytes.
-  std::unique_ptr<KafkaChunk> SkipOffsets(int64_t end_offset, std::string reason);
+  std::unique_ptr<KafkaChunk> SkipOffsets(const LogPosition& end, std::string reason);
 
   size_t buffered_byte_count() const { return buffered_byte_count_; }
   int64_t offset() const { return position_.offset; }

@@ -166,7 +166,8 @@ class FetchSession final : public SourceSession {
     subscription->affects_idleness = read_position.affects_idleness;
     subscription->needs_readable_times = read_position.needs_readable_times;
     subscription->state.availability().SetPreviousLeaderEpoch(
-        std::max({read_position.leader_epoch, position.previous_epoch, partition->start_leader_epoch}));
+        std::max({read_position.leader_epoch, position.previous_epoch, position.max_previous_epoch,
+                  partition->start_leader_epoch}));
     const std::scoped_lock lock(mutex_);
     subscriptions_.insert(subscription);
     const Duration preceding_outage = monitor_ != nullptr ? monitor_->GetRecentOutage(kMinOutageDuration) : 0s;
@@ -302,7 +303,7 @@ class FetchSession final : public SourceSession {
       if (state.gap() == PrefetchState::Gap::kTopicDeleted) {
         is_topic_deleted_ = true;
         auto chunk =
-            cursor_.SkipOffsets(cursor_.offset() + 1, "the topic was deleted, with any records from this offset on");
+            cursor_.SkipOffsets({cursor_.offset() + 1}, "the topic was deleted, with any records from this offset on");
         chunk->skipped_range->record_count = 0;  // It is unknown.
         return chunk;
       }
@@ -312,15 +313,15 @@ class FetchSession final : public SourceSession {
       lock.unlock();
       KafkaClient client(session_.context_, session_.cancellation_.get());
       const KafkaSkips& skips = session_.options_.skips;
-      const int64_t end_offset =
+      const LogPosition end =
           is_corrupt ? skips.ResolveCorruptBatch(client, state.partition(), {cursor_.offset(), corruption.end_offset},
                                                  corruption.cause)
                      : skips.ResolveOffsetOutOfRange(client, state.partition(), cursor_.offset(), leader_epoch);
       lock.lock();
-      state.ResumeAt(end_offset);
+      state.ResumeAt(end);
       return cursor_.SkipOffsets(
-          end_offset, is_corrupt ? corruption.cause
-                                 : fmt::format("it has expired, and is listed in '{}'", RecordSkips::kOptionKey));
+          end, is_corrupt ? corruption.cause
+                          : fmt::format("it has expired, and is listed in '{}'", RecordSkips::kOptionKey));
     }
 
     FetchSession& session_;

@@ -8,6 +8,13 @@ namespace lockstep {
 namespace {
 
 constexpr uint8_t kDescriptorVersion = 'K';
+// The flags of a resume token's first position. Those of its second are shifted by one bit.
+constexpr unsigned kBatchEndFlag = 1;
+constexpr unsigned kEpochBoundFlag = 4;
+
+unsigned GetTokenFlags(const LogPosition& position) {
+  return (position.is_batch_end ? kBatchEndFlag : 0) | (position.max_previous_epoch >= 0 ? kEpochBoundFlag : 0);
+}
 
 }  // namespace
 
@@ -69,9 +76,9 @@ std::string MakeResumeToken(LogPosition begin, LogPosition end) {
   ByteWriter writer(token);
   for (const LogPosition position : {begin, end}) {
     writer.WriteVarint(position.offset);
-    writer.WriteVarint(EncodeZigzag(position.previous_epoch));
+    writer.WriteVarint(EncodeZigzag(std::max(position.previous_epoch, position.max_previous_epoch)));
   }
-  writer.Write<uint8_t>(begin.is_batch_end | end.is_batch_end << 1);
+  writer.Write<uint8_t>(GetTokenFlags(begin) | GetTokenFlags(end) << 1);
   if (end.transaction_end_ms != kNoAppendTimestamp) writer.Write(end.transaction_end_ms);
   return token;
 }
@@ -85,12 +92,15 @@ LogPosition ResolveReadPosition(const KafkaPartition& partition, const ReadPosit
   for (LogPosition& bound : bounds) {
     bound = {static_cast<int64_t>(reader.ReadVarint()), static_cast<int32_t>(DecodeZigzag(reader.ReadVarint()))};
   }
-  unsigned batch_end_bits = reader.remaining().empty() ? 0 : reader.Read<uint8_t>();  // Absent up to release 0.2.0.
+  unsigned flags = reader.remaining().empty() ? 0 : reader.Read<uint8_t>();  // Absent up to release 0.2.0.
   const int64_t transaction_end_ms = reader.remaining().empty() ? kNoAppendTimestamp : reader.Read<int64_t>();
   for (const LogPosition& bound : bounds) {
-    if (offset <= bound.offset)
-      return {offset, bound.previous_epoch, offset == bound.offset && (batch_end_bits & 1) != 0, transaction_end_ms};
-    batch_end_bits >>= 1;
+    if (offset <= bound.offset) {
+      LogPosition resolved{offset, -1, offset == bound.offset && (flags & kBatchEndFlag) != 0, transaction_end_ms};
+      ((flags & kEpochBoundFlag) != 0 ? resolved.max_previous_epoch : resolved.previous_epoch) = bound.previous_epoch;
+      return resolved;
+    }
+    flags >>= 1;
   }
   return {.offset = offset, .transaction_end_ms = transaction_end_ms};
 }

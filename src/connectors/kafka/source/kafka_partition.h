@@ -42,6 +42,9 @@ struct LogPosition {
   int32_t previous_epoch = -1;  // The leader epoch of the batch before `offset`, or -1 if it is unknown.
   bool is_batch_end = false;    // If so, no batch starts before `offset` and continues there.
   int64_t transaction_end_ms = kNoAppendTimestamp;  // The latest marker that a batch before `offset` has waited for.
+  // If `previous_epoch` is unknown: the leader's epoch when a listing or a skip chose `offset`, which no earlier batch
+  // exceeds. Otherwise -1.
+  int32_t max_previous_epoch = -1;
 };
 
 // Returns the resume token of a chunk from `begin` to `end` whose batches all have the epoch `end.previous_epoch`.

@@ -47,8 +47,8 @@ void KafkaSkips::CheckDeletion(const std::string& topic, bool is_recreated) cons
                   topic, kDeletedTopicsKey, table_name_));
 }
 
-int64_t KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset,
-                                            int32_t leader_epoch) const {
+LogPosition KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset,
+                                                int32_t leader_epoch) const {
   const LogInspector inspector(client, partition);
   const TopicMetadata& topic = inspector.topic();
   const int64_t start_offset = ListOffsets(client, topic, kEarliestTimestamp).at(partition.partition);
@@ -65,7 +65,8 @@ int64_t KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPart
   }
   if (const int64_t next_offset = records_.FindNextOffset(partition.GetName(), offset); next_offset > offset) {
     // The decoder skips the rest of the entry as its records arrive.
-    return std::min(next_offset, std::max(start_offset, end_offset));
+    return {.offset = std::min(next_offset, std::max(start_offset, end_offset)),
+            .max_previous_epoch = topic.GetLeader(partition.partition).epoch};
   }
   throw LostInputError(fmt::format("table '{}', Kafka partition {}: offset {} is out of range: retention or an "
                                    "administrator deleted the records before offset {}",
@@ -73,8 +74,8 @@ int64_t KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPart
                        DescribeSkipRemedy(table_name_, {partition.GetName(), offset, start_offset - 1}));
 }
 
-int64_t KafkaSkips::ResolveCorruptBatch(KafkaClient& client, const KafkaPartition& partition, OffsetRange offsets,
-                                        const std::string& cause) const {
+LogPosition KafkaSkips::ResolveCorruptBatch(KafkaClient& client, const KafkaPartition& partition, OffsetRange offsets,
+                                            const std::string& cause) const {
   const LogInspector inspector(client, partition);
   const TopicMetadata& topic = inspector.topic();
   const int64_t end_offset =
@@ -82,7 +83,8 @@ int64_t KafkaSkips::ResolveCorruptBatch(KafkaClient& client, const KafkaPartitio
   const int64_t next_offset = std::min(records_.FindNextOffset(partition.GetName(), offsets.begin), end_offset);
   const int64_t first_offset = next_offset > offsets.begin ? next_offset : offsets.end;
   const int64_t readable_offset = inspector.FindReadableOffset({first_offset, end_offset});
-  if (readable_offset == next_offset) return next_offset;
+  if (readable_offset == next_offset)
+    return {.offset = next_offset, .max_previous_epoch = topic.GetLeader(partition.partition).epoch};
   throw JobError("cannot read the batch at offset {}: {}. {}", offsets.begin, cause,
                  DescribeSkipRemedy(table_name_, {partition.GetName(), offsets.begin, readable_offset - 1}));
 }

@@ -10,6 +10,7 @@ namespace lockstep {
 
 class KafkaClient;
 struct KafkaPartition;
+struct LogPosition;
 
 // The losses of input that an operator has accepted for a Kafka table (docs/incidents.md). Immutable.
 class KafkaSkips {
@@ -33,14 +34,14 @@ class KafkaSkips {
   // Returns where to continue after the leader of `leader_epoch` has reported `offset` as out of range: after its entry
   // of the skipped records, or at the log's end if that is earlier. Throws LostInputError if it has expired without an
   // entry, TransientError if that leader has been replaced, and JobError if the log was truncated. Blocks.
-  int64_t ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset,
-                                  int32_t leader_epoch) const;
+  LogPosition ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset,
+                                      int32_t leader_epoch) const;
 
   // Returns where to continue after a batch that is unreadable because of `cause`, and probably has the unread
   // `offsets`. Throws JobError unless an entry of the skipped records reaches from the first of them to an
   // offset that the broker finds. Blocks.
-  int64_t ResolveCorruptBatch(KafkaClient& client, const KafkaPartition& partition, OffsetRange offsets,
-                              const std::string& cause) const;
+  LogPosition ResolveCorruptBatch(KafkaClient& client, const KafkaPartition& partition, OffsetRange offsets,
+                                  const std::string& cause) const;
 
   // Returns the offset from which the log of `partition` has been replaced, if the operator has accepted that.
   std::optional<int64_t> FindTruncationOffset(const KafkaPartition& partition) const;

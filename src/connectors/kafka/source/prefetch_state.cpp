@@ -40,7 +40,7 @@ PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget, siz
           .partition = partition_->partition,
           .leader_epoch = leader_epoch,
           .offset = probe_offset.value_or(position_.offset),
-          .last_fetched_epoch = probe_offset ? -1 : std::max(position_.previous_epoch, start_epoch_bound_),
+          .last_fetched_epoch = probe_offset ? -1 : std::max(position_.previous_epoch, position_.max_previous_epoch),
           .max_bytes = static_cast<int32_t>(std::min(max_bytes, kMaxBatchContentSize)),
           .topic_name = partition_->topic};
 }
@@ -72,13 +72,14 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   CheckKafkaError(fetched.error, "a fetch");
   if (fetched.diverging_offset >= 0) {
     if (fetched.diverging_offset < position_.offset) ThrowTruncated(fetched.diverging_offset);
-    // The epoch of a listing need not have any record.
-    if (std::exchange(start_epoch_bound_, -1) < 0) probe_offset_ = position_.offset - 1;
+    // The epoch of a listing or a skip need not have any record.
+    if (std::exchange(position_.max_previous_epoch, -1) < 0) probe_offset_ = position_.offset - 1;
     return false;
   }
   if (probe_offset_ && !AcceptProbeResponse(fetched)) return false;
   high_watermark_ = fetched.high_watermark;
   readable_end_offset_ = readable_end_offset;
+  const LogPosition begin = position_;
   fetched.batches = fetched.batches.substr(0, ScanBatches(fetched, send_time));
   // An open transaction and an unreplicated record count as unread. A new leader's high watermark can lag, and then
   // proves nothing.
@@ -93,7 +94,7 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   if (fetched.batches.empty()) return false;
   buffered_byte_count_ += fetched.batches.size();
   fetches_.push_back(std::move(fetched));
-  held_end_offsets_.push_back(position_.offset);
+  held_ranges_.push_back({begin, position_.offset});
   ReleaseHeldFetches();
   return true;
 }
@@ -107,10 +108,17 @@ PartitionFetch PrefetchState::MakeMarkerScan(int32_t leader_epoch) const {
           .topic_name = partition_->topic};
 }
 
-// The reader reports damaged or missing offsets when it reaches them. Here they only end the scan.
+// The reader reports damaged offsets when it reaches them. Here they only end the scan.
 void PrefetchState::AcceptMarkerScan(const FetchedPartition& fetched, TimePoint now) {
-  if (fetched.error == KafkaError::kOffsetOutOfRange || fetched.error == KafkaError::kCorruptMessage)
-    return AbandonMarkerScan();
+  if (fetched.error == KafkaError::kCorruptMessage) return AbandonMarkerScan();
+  // Either the marker will be readable again, or the log has changed below the held batches too. Another fetch of them
+  // tells which.
+  if (fetched.error == KafkaError::kOffsetOutOfRange) {
+    const int64_t scan_offset = markers_.scan_offset();
+    DiscardHeldFetches();
+    throw TransientError("offset {} of {} is out of range in the scan for a transaction's marker", scan_offset,
+                         partition_->GetName());
+  }
   CheckKafkaError(fetched.error, "a fetch");
   const int64_t start_offset = markers_.scan_offset();
   try {
@@ -134,9 +142,20 @@ void PrefetchState::AcceptMarkerScan(const FetchedPartition& fetched, TimePoint 
 
 void PrefetchState::ReleaseHeldFetches() {
   const int64_t open_offset = markers_.FindFirstOpenOffset().value_or(INT64_MAX);
-  while (HasHeldFetches() && std::min(held_end_offsets_.front(), partition_->stop_offset) <= open_offset)
-    held_end_offsets_.pop_front();
+  while (HasHeldFetches() && std::min(held_ranges_.front().end_offset, partition_->stop_offset) <= open_offset)
+    held_ranges_.pop_front();
   if (!HasHeldFetches()) empty_scan_time_.reset();
+}
+
+void PrefetchState::DiscardHeldFetches() {
+  if (!HasHeldFetches()) return;
+  MoveTo(held_ranges_.front().begin);
+  for (; HasHeldFetches(); held_ranges_.pop_back(), fetches_.pop_back())
+    buffered_byte_count_ -= fetches_.back().GetBatchByteCount();
+  markers_.RestartScan();
+  empty_scan_time_.reset();
+  confirmation_time_.reset();
+  open_transaction_time_.reset();
 }
 
 void PrefetchState::AbandonMarkerScan() {
@@ -178,18 +197,23 @@ bool PrefetchState::AcceptProbeResponse(const FetchedPartition& fetched) {
 
 void PrefetchState::ThrowTruncated(int64_t end_offset) const {
   const std::string remedy = DescribeTruncationRemedy(*partition_, end_offset);
-  if (start_epoch_bound_ >= 0) {
-    throw JobError("the log was truncated to offset {}, below the start offset {}{}", end_offset, position_.offset,
-                   remedy);
+  if (position_.max_previous_epoch >= 0) {
+    throw JobError(
+        "the log was truncated to offset {}, below {} {}{}", end_offset,
+        position_.offset == partition_->start_offset ? "the start offset" : "the end of a skipped range at offset",
+        position_.offset, remedy);
   }
   throw JobError("the log was truncated to offset {} after the job had read up to offset {} in leader epoch {}{}",
                  end_offset, position_.offset, position_.previous_epoch, remedy);
 }
 
-void PrefetchState::ResumeAt(int64_t offset) {
-  LOCKSTEP_CHECK(offset > position_.offset, "offset {} is not after {}", offset, position_.offset);
-  position_ = {offset};
-  start_epoch_bound_ = -1;
+void PrefetchState::ResumeAt(const LogPosition& position) {
+  LOCKSTEP_CHECK(position.offset > position_.offset, "offset {} is not after {}", position.offset, position_.offset);
+  MoveTo(position);
+}
+
+void PrefetchState::MoveTo(const LogPosition& position) {
+  position_ = position;
   validator_ = {};
   detector_ = {};
   incomplete_response_count_ = 0;
@@ -232,7 +256,6 @@ size_t PrefetchState::ScanBatches(const FetchedPartition& fetched, TimePoint sen
         return size;
       }
       position_ = {batch->next_offset(), batch->leader_epoch(), /*is_batch_end=*/true};
-      start_epoch_bound_ = -1;
       if (needs_transaction_ends_) markers_.AddFetchedBatch(*batch, fetched.high_watermark);
       size += batch->size();
       max_batch_size = std::max(max_batch_size, batch->size());
@@ -275,14 +298,14 @@ void PrefetchState::RetryGap(int64_t remote_end_offset) {
 
 std::vector<FetchedPartition> PrefetchState::TakeFetches() {
   if (error_) std::rethrow_exception(error_);
-  const auto held_begin = fetches_.end() - std::ssize(held_end_offsets_);
+  const auto held_begin = fetches_.end() - std::ssize(held_ranges_);
   std::vector<FetchedPartition> ready_fetches(std::move_iterator(fetches_.begin()), std::move_iterator(held_begin));
   fetches_.erase(fetches_.begin(), held_begin);
   return ready_fetches;
 }
 
 ReadStatus PrefetchState::GetStatus(TimePoint now) const {
-  if (error_ || fetches_.size() > held_end_offsets_.size()) return ReadStatus::kData;
+  if (error_ || fetches_.size() > held_ranges_.size()) return ReadStatus::kData;
   if (HasHeldFetches()) return ReadStatus::kPending;
   if (gap_ != Gap::kNone) return ReadStatus::kData;
   const bool is_confirmed =

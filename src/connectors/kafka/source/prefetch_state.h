@@ -23,7 +23,10 @@ class PrefetchState {
   using TimePoint = std::chrono::steady_clock::time_point;
 
   PrefetchState(std::shared_ptr<const KafkaPartition> partition, LogPosition position, bool reads_committed)
-      : partition_(std::move(partition)), position_(position), reads_committed_(reads_committed) {}
+      : partition_(std::move(partition)), position_(position), reads_committed_(reads_committed) {
+    if (position_.offset == partition_->start_offset && position_.previous_epoch < 0)
+      position_.max_previous_epoch = partition_->start_leader_epoch;
+  }
 
   const KafkaPartition& partition() const { return *partition_; }
   AvailabilityHistory& availability() { return availability_; }
@@ -51,14 +54,14 @@ class PrefetchState {
     needs_transaction_ends_ = reads_committed_;
     markers_.SetMaxPunctualDelay(max_punctual_delay_ms);
   }
-  bool HasHeldFetches() const { return !held_end_offsets_.empty(); }
+  bool HasHeldFetches() const { return !held_ranges_.empty(); }
   // Whether no fetch within `budget` can reach the markers that the held fetches await.
   bool NeedsMarkerScan(size_t budget) const {
     return !error_ && HasHeldFetches() && !(HasBacklog() && CanFetch(budget));
   }
   // Its request must not read committed: a marker can lie beyond the start of a transaction that is still open.
   PartitionFetch MakeMarkerScan(int32_t leader_epoch) const;
-  // Throws TransientError if the leader must be looked up again.
+  // Throws TransientError if the leader must be looked up again. The held fetches may then have to be repeated.
   void AcceptMarkerScan(const FetchedPartition& fetched, TimePoint now);
   // Returns those of the batches of TakeFetches, and maybe of later ones.
   TransactionEnds TakeTransactionEnds() { return markers_.TakeEnds(); }
@@ -118,7 +121,7 @@ class PrefetchState {
     gap_ = Gap::kTopicDeleted;
     AbandonMarkerScan();
   }
-  void ResumeAt(int64_t offset);
+  void ResumeAt(const LogPosition& position);
 
   // Follows an AcceptResponse that returned true.
   void SpillIfAbove(size_t max_resident_bytes) {
@@ -143,7 +146,14 @@ class PrefetchState {
   int64_t CountUnreadRecords(int64_t offset) const;
 
  private:
+  struct FetchRange {
+    LogPosition begin;
+    int64_t end_offset = 0;
+  };
+
+  void MoveTo(const LogPosition& position);
   void ReleaseHeldFetches();
+  void DiscardHeldFetches();
   void AbandonMarkerScan();
   // Handles the response to a fetch from `probe_offset_`. Returns whether its batches are to be read.
   bool AcceptProbeResponse(const FetchedPartition& fetched);
@@ -160,10 +170,6 @@ class PrefetchState {
   std::shared_ptr<const KafkaPartition> partition_;
   LogPosition position_;  // Of the next fetch.
   bool reads_committed_;
-  // Until the first batch from the partition's start offset, it stands in for the unknown epoch of `position_`.
-  int32_t start_epoch_bound_ = position_.offset == partition_->start_offset && position_.previous_epoch < 0
-                                   ? partition_->start_leader_epoch
-                                   : -1;
   OffsetValidator validator_;
   HiddenBatchDetector detector_;
   int incomplete_response_count_ = 0;  // Since the last whole batch.
@@ -175,7 +181,7 @@ class PrefetchState {
   // the log has been truncated, and then the record before `position_` has an older epoch.
   std::optional<int64_t> probe_offset_;
   std::vector<FetchedPartition> fetches_;
-  std::deque<int64_t> held_end_offsets_;  // Of the last elements of `fetches_`, which are held.
+  std::deque<FetchRange> held_ranges_;  // Of the last elements of `fetches_`, which are held.
   bool needs_transaction_ends_ = false;
   TransactionMarkers markers_;
   std::optional<TimePoint> empty_scan_time_;  // Since then, the marker scan has got only empty responses.

@@ -9,7 +9,7 @@ namespace lockstep {
 namespace {
 
 constexpr int64_t kMaxClockLeadMs = 1000;
-// The transaction timeout of Flink's Kafka sink. An older timestamp is not the time at which its record was sent.
+// The transaction timeout of Flink's Kafka sink. A producer's timestamp that is older at the commit counts as history.
 constexpr int64_t kMaxDelayMs = kMillisPerHour;
 
 }  // namespace
@@ -19,15 +19,18 @@ void TransactionMarkers::AddFetchedBatch(const RecordBatch& batch, int64_t high_
   if (batch.is_control()) {
     scanned_markers_.erase(key);
   } else if (batch.is_transactional() && batch.record_count() > 0) {
-    const OpenBatch open_batch{batch.base_offset(),
-                               batch.has_log_append_time() ? batch.max_timestamp() : batch.base_timestamp()};
+    const OpenBatch open_batch =
+        batch.has_log_append_time()
+            ? OpenBatch{batch.base_offset(), batch.max_timestamp(), INT64_MAX}
+            : OpenBatch{batch.base_offset(), batch.base_timestamp(),
+                        std::min(batch.base_timestamp(), INT64_MAX - kMaxDelayMs) + kMaxDelayMs};
     const auto marker = scanned_markers_.lower_bound(key);
     if (marker != scanned_markers_.end() && marker->first.first == batch.producer_id()) {
       RecordEnd(open_batch, marker->second);
     } else {
       OpenTransaction& transaction = open_transactions_[batch.producer_id()];
       transaction.batches.push_back(open_batch);
-      transaction.max_timestamp = std::max(transaction.max_timestamp, open_batch.timestamp);
+      transaction.max_marker_timestamp = std::max(transaction.max_marker_timestamp, open_batch.max_marker_timestamp);
       transaction.max_marker_offset = high_watermark - 1;
     }
   }
@@ -40,6 +43,13 @@ void TransactionMarkers::AddScannedBatch(const RecordBatch& batch) {
     scanned_markers_[{batch.producer_id(), batch.base_offset()}] = batch.max_timestamp();
   }
   AdvanceScan(batch);
+}
+
+void TransactionMarkers::RestartScan() {
+  open_transactions_.clear();
+  scanned_markers_.clear();
+  scan_offset_ = 0;
+  broker_time_ms_ = kNoAppendTimestamp;
 }
 
 void TransactionMarkers::AdvanceScan(const RecordBatch& batch) {
@@ -57,7 +67,8 @@ void TransactionMarkers::RecordEnd(const OpenBatch& batch, int64_t marker_timest
   if (marker_timestamp < 0) return;
   const Int128 delay_ms = Int128{marker_timestamp} - batch.timestamp;
   // The header does not show the delay of the records after one whose producer's clock is fast.
-  if (delay_ms < -kMaxClockLeadMs || (delay_ms > max_punctual_delay_ms_ && delay_ms <= kMaxDelayMs))
+  if (delay_ms < -kMaxClockLeadMs ||
+      (delay_ms > max_punctual_delay_ms_ && marker_timestamp <= batch.max_marker_timestamp))
     ends_[batch.offset] = marker_timestamp;
 }
 
@@ -65,9 +76,7 @@ std::optional<int64_t> TransactionMarkers::FindFirstOpenOffset() {
   std::optional<int64_t> offset;
   absl::erase_if(open_transactions_, [&](const auto& entry) {
     const OpenTransaction& transaction = entry.second;
-    if (scan_offset_ > transaction.max_marker_offset ||
-        Int128{broker_time_ms_} - transaction.max_timestamp > kMaxDelayMs)
-      return true;
+    if (scan_offset_ > transaction.max_marker_offset || broker_time_ms_ > transaction.max_marker_timestamp) return true;
     offset = std::min(offset.value_or(INT64_MAX), transaction.batches.front().offset);
     return false;
   });

@@ -33,6 +33,9 @@ class TransactionMarkers {
   // The open batches count as having no marker.
   void AbandonScan() { open_transactions_.clear(); }
 
+  // Forgets the open batches and the scanned markers, because the reader fetches those batches again.
+  void RestartScan();
+
   // Returns the offset of the first batch whose marker the scan can still find, and discards those that have none.
   std::optional<int64_t> FindFirstOpenOffset();
   int64_t scan_offset() const { return scan_offset_; }  // All markers below it are known.
@@ -45,11 +48,12 @@ class TransactionMarkers {
   struct OpenBatch {
     int64_t offset = 0;
     int64_t timestamp = 0;
+    int64_t max_marker_timestamp = 0;  // A later marker shows that `timestamp` is not the batch's time of sending.
   };
 
   struct OpenTransaction {
     std::vector<OpenBatch> batches;
-    int64_t max_timestamp = kNoAppendTimestamp;
+    int64_t max_marker_timestamp = kNoAppendTimestamp;
     int64_t max_marker_offset = 0;
   };
 
