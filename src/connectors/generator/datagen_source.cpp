@@ -50,7 +50,7 @@ class DatagenReader final : public PartitionReader {
     const int64_t due_count = CountDueRows();
     if (due_count <= next_offset_) {
       is_waiting_ = true;
-      return {.status = ReadStatus::kPending, .unread_record_count = 0, .is_at_readable_end = true};
+      return {.status = ReadStatus::kCaughtUp, .unread_record_count = 0, .caught_up_age = {}};
     }
     auto chunk = std::make_unique<RecordChunk>();
     chunk->next_offset = std::min(due_count, next_offset_ + static_cast<int64_t>(max_bytes) / kEstimatedRowSize + 1);

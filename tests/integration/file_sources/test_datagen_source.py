@@ -11,7 +11,6 @@ from event_jobs import (
     write_partitions,
 )
 from kafka_jobs import FILE_SINK, read_file_rows, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import CONNECTOR_CASES_DIRECTORY, REFUSED_STATUS, prepare_job, read_committed_rows
 from server_process import wait_until
 
@@ -96,7 +95,6 @@ def test_invalid_option_is_refused(tmp_path, options, expected_message):
     assert expected_message in run_job(tmp_path, REFUSED_STATUS).stderr
 
 
-@mark_known_bug(581)
 def test_an_unbounded_table_is_joined_with_a_file_from_its_first_rows(tmp_path):
     """The outlier rule's lookahead of 16,384 rows takes 27 minutes."""
     write_partitions(tmp_path / "rates", [['{"id":1,"rate":2,"ts":"2020-01-01 00:00:00"}']])
