@@ -44,7 +44,7 @@ const proto::TableProgress* FindAppendProgress(const proto::Manifest& manifest, 
   return found == manifest.progress().end() ? nullptr : &found->append().table();
 }
 
-// Each checkpoint that raises an unbounded table's watermark lists its partitions again, and so does the discovery. The
+// Each checkpoint that advances an unbounded table lists its partitions again, and so does the discovery. The
 // first listing after a change also validates the new options, so it is deferred only in append order.
 bool CanDeferListing(const Source& source, const proto::Manifest& manifest, int table_index) {
   if (FindAppendProgress(manifest, table_index) != nullptr) return true;
@@ -98,21 +98,38 @@ bool HasRaisedWatermark(const proto::Manifest& previous, const proto::Manifest& 
   return current->watermark() > saved->watermark() || HasFollowedOtherTables(*saved, *current);
 }
 
-// Whether a stateless query has read rows of the table for a sink that publishes them in order.
-bool HasAdvancedOrderedSink(const PhysicalPlan& plan, const proto::Manifest& previous,
-                            const proto::Manifest& checkpoint, int table_index) {
+// Whether the table's ordered pipelines, or else its unordered one, have consumed rows since `previous`.
+bool HasConsumedRows(const proto::Manifest& previous, const proto::Manifest& checkpoint, int table_index,
+                     bool is_ordered) {
   const auto count_rows = [&](const proto::Manifest& manifest) {
     uint64_t row_count = 0;
     for (const proto::PartitionProgress& progress : manifest.progress()) {
-      if (progress.table_index() == table_index && !progress.is_ordered()) row_count += progress.row_count();
+      if (progress.table_index() == table_index && progress.is_ordered() == is_ordered)
+        row_count += progress.row_count();
     }
     return row_count;
   };
+  return count_rows(checkpoint) > count_rows(previous);
+}
+
+// Whether a record of a further partition could now miss its step, and so meet other state and a later TTL clock.
+// Unlike a cut, both rows and passes need a response of the table's brokers, so an outage restarts the job only once.
+bool HasAdvancedAppendOrder(const proto::Manifest& previous, const proto::Manifest& checkpoint, int table_index) {
+  const proto::TableProgress* current = FindAppendProgress(checkpoint, table_index);
+  if (current == nullptr) return false;
+  const proto::TableProgress* saved = FindAppendProgress(previous, table_index);
+  return current->delayed_step() > (saved != nullptr ? saved->delayed_step() : kMinWatermark) ||
+         HasConsumedRows(previous, checkpoint, table_index, /*is_ordered=*/true);
+}
+
+// Whether a stateless query has read rows of the table for a sink that publishes them in order.
+bool HasAdvancedOrderedSink(const PhysicalPlan& plan, const proto::Manifest& previous,
+                            const proto::Manifest& checkpoint, int table_index) {
   const auto scans_table = [&](const LogicalNode* branch) {
     const auto* scan = std::get_if<ScanNode>(&branch->operation);
     return scan != nullptr && scan->table->table_index == table_index;
   };
-  return count_rows(checkpoint) > count_rows(previous) &&
+  return HasConsumedRows(previous, checkpoint, table_index, /*is_ordered=*/false) &&
          std::ranges::any_of(plan.connectors.sinks, [&](const auto& item) {
            return item.second->GetProperties().partitioner &&
                   std::ranges::any_of(ListSinkBranches(plan.logical_plan, item.first), scans_table);
@@ -235,6 +252,7 @@ bool HasPassedNewPartitions(const PhysicalPlan& plan, const proto::Manifest& pre
       return source->FindExistingPartition(ended_partitions) || HasNewPartitions(*source, checkpoint, table_index);
     }
     return (HasRaisedWatermark(previous, checkpoint, table_index) ||
+            HasAdvancedAppendOrder(previous, checkpoint, table_index) ||
             HasAdvancedOrderedSink(plan, previous, checkpoint, table_index)) &&
            HasNewPartitions(*source, checkpoint, table_index);
   });

@@ -18,7 +18,8 @@ bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest)
 
 // Whether `checkpoint` must be discarded. Since `previous`, it has raised a watermark or ended a partition of an
 // unbounded table, and that table has a partition that it lacks or has wrongly ended. That partition would have held
-// the watermark, and its records would now be late. The cut of a stateless query into a topic counts as a watermark.
+// the watermark, and its records would now be late. A row or a pass in append order counts as a watermark, and so does
+// the cut of a stateless query into a topic.
 bool HasPassedNewPartitions(const PhysicalPlan& plan, const proto::Manifest& previous,
                             const proto::Manifest& checkpoint);
 

@@ -1,6 +1,7 @@
 """The partitions of a Kafka table: new ones hold the watermark, and each keeps its identity and its start offset."""
 
 import contextlib
+import json
 import os
 import signal
 import time
@@ -33,6 +34,7 @@ from kafka_jobs import (
 )
 from lockstep_command import FAILED_STATUS, run_lockstep
 from server_process import wait_until
+from ttl_clock_jobs import MINUTE_MS, write_deduplication_job
 
 pytestmark = pytest.mark.xdist_group("partition_listing")
 
@@ -127,6 +129,27 @@ def test_checkpoint_does_not_pass_a_new_partition(kafka, driver, tmp_path, is_id
         produce_events(driver, topic, 0, range(12, 23))
         job.wait_until(lambda: count_committed_events(tmp_path) >= 20, "the second window")
         assert count_committed_events(tmp_path) == 21
+
+
+def test_checkpoint_of_a_table_without_a_watermark_does_not_pass_a_new_partition(kafka, driver, tmp_path):
+    """The new partition's record repeats the first within the TTL, unless it takes effect after the next one."""
+    topic = create_topic(driver)
+    start_ms = round(time.time() * 1000) - 10 * MINUTE_MS
+
+    def produce_record(id_, partition, minutes):
+        driver.produce(topic, [Message(json.dumps({"id": id_}), partition, timestamp=start_ms + minutes * MINUTE_MS)])
+
+    write_deduplication_job(tmp_path, get_table_options(kafka, topic), "2 min")
+    produce_record(0, 0, minutes=0)
+    with ObservedJob(tmp_path) as job:
+        wait_for_ids(job, tmp_path, 1)
+        driver.grow_topic(topic, 2)
+        produce_record(0, 1, minutes=1)
+        produce_record(1, 0, minutes=5)
+        job.wait_for_input(3)
+        job.wait_until(lambda: 1 in read_file_ids(tmp_path), "the last record")
+        job.stop()
+    assert read_file_ids(tmp_path) == [0, 1]
 
 
 def test_recreated_topic_is_read_once_with_fetches_by_name(kafka, driver, tmp_path):
