@@ -25,7 +25,7 @@ Such a timestamp now gets a negative rank, which keeps the order among its like 
 `simulate --kind edits --seed 904808` at commit 042f7911 had the same cause. A `shift-clock` fault set the median back, and a query that was then added again
 started with timestamps that counted as in the future, and so had the least rank. The rows were in the order of their timestamps, which the simulator now compares.
 
-**Bug 476, open,** is the rest: with an error of seconds, the older records of a backlog are valid and the newer ones are not. The disorder was up to 14 s with an error of 5 s.
+**[Bug 476](bug-476-slow-clocks-and-output-order.md)** is the rest: with an error of seconds, the older records of a backlog are valid and the newer ones are not. The disorder was up to 14 s with an error of 5 s.
 One partition cannot tell this from a producer whose clock is ahead, which is far more common.
 
 | Option, on paper | Why not |

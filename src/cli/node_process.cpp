@@ -24,6 +24,7 @@
 #include "plan/option_reader.h"
 #include "runtime/memory_budget.h"
 #include "store/sharded_store.h"
+#include "store/store_clock.h"
 
 namespace lockstep {
 namespace {
@@ -90,6 +91,7 @@ class NodeProcess {
                  transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
     const std::shared_ptr<ObjectStore> store = OpenObjectStore(configuration.store_location);
     configuration.node.store_monitor = GetStoreMonitor(*store);
+    configuration.node.engine.get_store_time = StartStoreClock(configuration.store_location, environment_);
     const std::shared_ptr<ObjectStore> node_store = OpenNodeStore(store, configuration, environment_);
     InstallCrashHandler([this, node_store](uint64_t admission_id, const std::string& cause) {
       const Endpoint node = transport_->GetLocalEndpoint();

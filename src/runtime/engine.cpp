@@ -270,8 +270,9 @@ class EpochProtocol {
     report_deadline_ = scheduler_.GetTime() + coordinator_.epoch_interval();
     EpochInput input{.watermarks = std::vector(graph_.plan().nodes.size(), kMinWatermark)};
     std::vector<int64_t> cut_ranks;
+    const std::optional<StoreTime> store_time = options_.get_store_time();
     for (const auto& pipeline : pipelines_) {
-      cut_ranks.push_back(pipeline->ApplyPlan(plan, input.tables));
+      cut_ranks.push_back(pipeline->ApplyPlan(plan, store_time, input.tables));
       if (plan.is_checkpoint) pipeline->AddPartitionStates(input.partition_states);
     }
     for (const int source_index : graph_.source_indexes()) {

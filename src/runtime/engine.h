@@ -9,6 +9,7 @@
 
 #include "common/buffer_manager.h"
 #include "common/environment.h"
+#include "common/store_time.h"
 #include "physical/physical_plan.h"
 #include "runtime/engine_metrics.h"
 #include "runtime/exchange/key_group_map.h"
@@ -45,6 +46,7 @@ struct EngineOptions {
   int grid_min_node_count = 65;
   // A shard is divided if it would take this share of one thread on a saturated node.
   double max_shard_utilization = 0.7;
+  StoreTimeGetter get_store_time = [] { return std::nullopt; };
 };
 
 // Whether the whole cluster waits for `frame`, an argument of EngineHost::SendFrame.

@@ -88,6 +88,11 @@ std::string ParseErrorCode(const std::string& body) {
   return document.child("Error").child_value("Code");
 }
 
+std::string GetResponseHeader(CURL* handle, const char* name) {
+  curl_header* header = nullptr;
+  return curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
+}
+
 std::string EncodeKey(const std::string& key) { return absl::StrReplaceAll(EncodeUrlComponent(key), {{"%2F", "/"}}); }
 
 bool IsAnswer(const S3Response& response) {
@@ -190,10 +195,8 @@ S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_
   response.status = static_cast<int>(status);
   if (status >= 300) response.error_code = ParseErrorCode(response.body);
   if (response.error_code == "ExpiredToken") InvalidateAwsCredentials(credentials);
-  curl_header* writer = nullptr;
-  if (curl_easy_header(handle.get(), kS3WriterHeader, 0, CURLH_HEADER, -1, &writer) == CURLHE_OK) {
-    response.writer_id = writer->value;
-  }
+  response.writer_id = GetResponseHeader(handle.get(), kS3WriterHeader);
+  response.date = GetResponseHeader(handle.get(), "Date");
   ReturnCurlHandle(server, std::move(handle));
   return response;
 }

@@ -33,6 +33,7 @@ struct S3Response {
   std::string body;
   std::string error_code;  // Such as "NoSuchKey".
   std::string writer_id;   // The object's metadata kS3WriterHeader.
+  std::string date;        // The header of that name.
 };
 
 inline constexpr const char* kS3WriterHeader = "x-amz-meta-lockstep-writer";

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <curl/curl.h>
+#include <fmt/ranges.h>
 #include <pugixml.hpp>
 
 #include <algorithm>
@@ -153,6 +154,19 @@ std::vector<S3ObjectInfo> ListS3Objects(const S3Options& options, const std::str
                                         const std::string& prefix) {
   ValidateBucketName(bucket);
   return S3Store(options, bucket, "").ListObjects(prefix, "");
+}
+
+int64_t RequestS3TimeMs(const std::string& path, S3Options options) {
+  std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  components.emplace_back("clock");  // The object need not exist.
+  options.endpoint = options.endpoint.substr(0, options.endpoint.find(','));
+  const std::string date =
+      S3Client(std::move(options), components.front())
+          .Send({.method = "HEAD", .key = fmt::to_string(fmt::join(components.begin() + 1, components.end(), "/"))})
+          .date;
+  const int64_t time_seconds = curl_getdate(date.c_str(), nullptr);
+  if (time_seconds < 0) throw TransientError("the S3 server's Date header '{}' is invalid", date);
+  return time_seconds * 1000;
 }
 
 std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, const S3Options& options) {

@@ -12,6 +12,9 @@ namespace lockstep {
 // `If-None-Match: *`. Throws PlanError for an invalid bucket name. Performs no I/O.
 std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, const S3Options& options);
 
+// Returns the time of that store's first server, rounded down to a second. Blocks, and throws as S3Client::Send does.
+int64_t RequestS3TimeMs(const std::string& path, S3Options options);
+
 struct S3ObjectInfo : ObjectInfo {
   std::string entity_tag;
   int64_t modification_time_ms = 0;

@@ -29,7 +29,15 @@ add_test(NAME simulation_stateless_copy COMMAND simulate --seed 0 --count 201 --
                                                 ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
 foreach(error_ms 5000 3600000 -3600000)
   add_test(NAME simulation_clock_error_${error_ms} COMMAND simulate --clock-error-ms=${error_ms} --count 100 --workers 2
+                                                           --store-clock-error-ms=${error_ms}
                                                            ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
+endforeach()
+add_test(NAME simulation_slow_clocks COMMAND simulate --clock-error-ms=-5000 --count 100 --workers 2
+                                             ${CMAKE_CURRENT_SOURCE_DIR}/stateless_copy)
+foreach(error_ms 5000 -5000)
+  add_test(NAME simulation_timing_clock_error_${error_ms} COMMAND simulate --kind timing --count 40 --workers 2
+                                                                  --clock-error-ms=${error_ms}
+                                                                  --store-clock-error-ms=${error_ms})
 endforeach()
 add_test(NAME simulation_trailing_rows COMMAND simulate --count 200 --workers 2 ${CMAKE_CURRENT_SOURCE_DIR}/trailing_rows)
 add_test(NAME simulation_every_operator COMMAND simulate --count 100 --workers 2 ${CMAKE_CURRENT_SOURCE_DIR}/every_operator)

@@ -53,7 +53,7 @@ class Schedule {
             [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->ProvidePlan(spec); },
             is_ordinary_) {
     current_scheduler = &scheduler_;
-    cluster_.SetClockError(options.clock_error_ms);
+    cluster_.SetClockErrors(options.clock_error_ms, options.store_clock_error_ms);
   }
   ~Schedule() { current_scheduler = nullptr; }
 

@@ -44,6 +44,7 @@ struct ScheduleOptions {
   ScheduleKind kind = ScheduleKind::kFaults;
   int node_count = 0;  // 0 draws one.
   int64_t clock_error_ms = 0;
+  int64_t store_clock_error_ms = 0;
 };
 
 struct ScheduleResult {

@@ -47,6 +47,11 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   options.release = HasOldRelease(machine_index) ? Release{"old", kOldVersion, kOldVersion}
                                                  : Release{"new", kOldVersion, kNewVersion};
   options.balances_load = balances_load_;
+  options.engine.get_store_time = [this] {
+    const int64_t time_ms = kStartWallTimeMs + scheduler_.now() / std::chrono::milliseconds(1) + store_clock_error_ms_;
+    // The Date header of S3 has whole seconds.
+    return uses_disk_ ? StoreTime{time_ms, time_ms} : StoreTime{time_ms - 300, time_ms + 700};
+  };
   if (is_ordinary_) return options;
   options.upgrade_delay = scheduler_.DrawChoice<Duration>({{}, kMaxUpgradeDelay});
   if (scheduler_.DrawChance(0.7)) options.move_cost = {};

@@ -39,8 +39,11 @@ class SimulatedCluster {
 
   // Machines that are added from now on have a release that supports only the previous cluster version.
   void StartWithOldRelease() { starts_with_old_release_ = true; }
-  // The wall clocks of nodes that start from now on are `error_ms` ahead.
-  void SetClockError(int64_t error_ms) { clock_error_ms_ = error_ms; }
+  // The wall clocks of nodes that start from now on are `node_error_ms` ahead, and the store's `store_error_ms`.
+  void SetClockErrors(int64_t node_error_ms, int64_t store_error_ms) {
+    clock_error_ms_ = node_error_ms;
+    store_clock_error_ms_ = store_error_ms;
+  }
   // Nodes that start from now on have --fixed-shares.
   void DisableLoadBalancing() { balances_load_ = false; }
 
@@ -73,6 +76,7 @@ class SimulatedCluster {
   bool is_ordinary_;
   bool starts_with_old_release_ = false;
   int64_t clock_error_ms_ = 0;
+  int64_t store_clock_error_ms_ = 0;
   bool balances_load_ = true;
   bool uses_disk_;
   int grid_min_node_count_;

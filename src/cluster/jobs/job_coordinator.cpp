@@ -40,13 +40,13 @@ struct PreparedJob {
 // Reads the manifest if `job` lacks it, and writes one under `new_key` if it is out of date. Blocks.
 PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, LoadedJob job,
                        const std::string& storage_id, const std::string& manifest_key, const std::string& new_key,
-                       Environment& environment, Duration start_time) {
+                       Environment& environment, const StoreTimeGetter& get_store_time, Duration start_time) {
   proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
   const std::string stored_bytes = manifest.SerializeAsString();
   if (ConvertManifest(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
   CheckPlanMatchesManifest(*job.plan, manifest);
   const auto open_monitors = [&] {
-    job.outage_monitors = OpenOutageMonitors(*job.plan, manifest, environment.GetWallTimeMs(),
+    job.outage_monitors = OpenOutageMonitors(*job.plan, manifest, GetOutageTimeMs(environment, get_store_time),
                                              environment.GetMonotonicTime() - start_time);
   };
   open_monitors();  // They observe the other tables while the listing of one blocks.
@@ -110,8 +110,9 @@ void JobCoordinator::PrepareAttempt() {
   attempt_scope_.RunBlocking(
       [storage_id = GetStorageId(GetRecord()), store = context_.store, plan_provider = context_.plan_provider,
        job = job_, key = GetRecord().manifest_key(), new_key, &environment = context_.environment,
-       start_time = creation_time_] {
-        return PrepareJob(*store, plan_provider, job, storage_id, key, new_key, environment, start_time);
+       get_store_time = context_.options.engine.get_store_time, start_time = creation_time_] {
+        return PrepareJob(*store, plan_provider, job, storage_id, key, new_key, environment, get_store_time,
+                          start_time);
       },
       [this, new_key](PreparedJob prepared) {
         job_ = std::move(prepared.job);
@@ -139,10 +140,12 @@ void JobCoordinator::CompilePlan() {
 
 void JobCoordinator::LoadManifest() {
   attempt_scope_.RunBlocking(
-      [store = context_.store, key = GetRecord().manifest_key(), job = job_, &environment = context_.environment] {
+      [store = context_.store, key = GetRecord().manifest_key(), job = job_, &environment = context_.environment,
+       get_store_time = context_.options.engine.get_store_time] {
         LoadedJob loaded = job;
         loaded.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, key));
-        loaded.outage_monitors = OpenOutageMonitors(*job.plan, *loaded.manifest, environment.GetWallTimeMs(), {});
+        loaded.outage_monitors =
+            OpenOutageMonitors(*job.plan, *loaded.manifest, GetOutageTimeMs(environment, get_store_time), {});
         return loaded;
       },
       [this](LoadedJob job) {

@@ -16,6 +16,12 @@ int64_t GetRecentOutageMs(const OutageMonitors& monitors, int table_index, Durat
 
 }  // namespace
 
+int64_t GetOutageTimeMs(const Environment& environment, const StoreTimeGetter& get_store_time) {
+  const std::optional<StoreTime> store_time = get_store_time();
+  const int64_t wall_time_ms = environment.GetWallTimeMs();
+  return store_time ? std::clamp(wall_time_ms, store_time->min_ms, store_time->max_ms) : wall_time_ms;
+}
+
 OutageMonitors OpenOutageMonitors(const PhysicalPlan& plan, const proto::Manifest& manifest, int64_t wall_time_ms,
                                   Duration start_duration) {
   OutageMonitors monitors;
@@ -24,7 +30,7 @@ OutageMonitors OpenOutageMonitors(const PhysicalPlan& plan, const proto::Manifes
     const int index = table.table_index();
     const bool has_position =
         std::ranges::count(manifest.progress(), index, &proto::PartitionProgress::table_index) != 0;
-    // A time in the future shows only that two nodes' clocks disagree.
+    // A time in the future shows only that two clocks disagree.
     const Duration duration =
         has_position ? milliseconds(std::abs(wall_time_ms - table.available_wall_time_ms())) : start_duration;
     if (auto monitor = plan.connectors.sources.at(index)->OpenOutageMonitor(GetPartitions(manifest, index), duration)) {

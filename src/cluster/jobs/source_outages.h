@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/control.pb.h"
+#include "common/store_time.h"
 #include "physical/physical_plan.h"
 
 // A reader observes outages only during its own attempt. These functions carry a table's outages across attempts,
@@ -12,6 +13,10 @@ namespace lockstep {
 
 // By table index, for the sources that have a monitor. A monitor runs while it has an owner.
 using OutageMonitors = std::map<int, std::shared_ptr<OutageMonitor>>;
+
+// Returns the `wall_time_ms` of the functions below: the node's time, clamped to the store's, so that it is comparable
+// between leaders.
+int64_t GetOutageTimeMs(const Environment& environment, const StoreTimeGetter& get_store_time);
 
 // For the leader. A monitor of `plan` that is running continues with the manifest's partitions. A new one counts as an
 // outage the time since the checkpoint, or `start_duration` for a table of which the checkpoint has no position.

@@ -4,13 +4,14 @@
 
 #include "connectors/punctual_delay.h"
 #include "runtime/input/lookahead_window.h"
+#include "runtime/input/timestamp_lead.h"
 
 namespace lockstep {
 namespace {
 
 using Kind = WatermarkOverride::Kind;
 
-// A timestamp may be this far ahead of the wall clock, and of the lower quartile of its successors.
+// A timestamp may be this far ahead of the lower quartile of its successors.
 constexpr int64_t kMaxTimestampLeadMs = 1000;
 constexpr size_t kSuccessorCount = 64;
 constexpr size_t kMinSuccessorCount = 4;
@@ -19,11 +20,8 @@ constexpr size_t kMinSuccessorCount = 4;
 constexpr int kRaiseLagScore = 4;
 constexpr int kShiftLagScore = 8 * kRaiseLagScore;
 
-// Records that precede the attempt count as punctual, so that a restart does not wait for the append delay again.
-Duration EstimateReadableTime(const ChunkArrival& arrival, int64_t clock) {
-  if (!arrival.precedes_first_read) return arrival.readable_time;
-  const std::chrono::milliseconds age(std::clamp<int64_t>(arrival.min_wall_time_ms - clock, 0, kMillisPerDay));
-  return std::min(arrival.readable_time, arrival.time - age);
+int64_t GetMaxValidTimestamp(const DecodedChunk& chunk) {
+  return chunk.arrival.wall_time_ms + GetMaxTimestampLeadMs(chunk.has_producer_timestamps);
 }
 
 int64_t ShiftTimestamp(int64_t timestamp, const PartitionClock& clock) {
@@ -77,9 +75,9 @@ void AppendOrderBuffer::AssignOrderKeys(bool awaits_successors) {
     const DecodedChunk& chunk = *pending.chunk;
     const size_t first_record = pending.record;
     while (pending.record < chunk.offsets.size() && AdvanceClock(pending, awaits_successors)) ExtendRun(pending);
+    // The age of a timestamp does not date a record back, since the nodes' clocks may be ahead of the log's.
     if (pending.record != first_record)
-      table_.clock_history.RecordClock(std::max(EstimateReadableTime(chunk.arrival, clock_.time), min_readable_time_),
-                                       clock_.time);
+      table_.clock_history.RecordClock(std::max(chunk.arrival.readable_time, min_readable_time_), clock_.time);
     if (pending.record < chunk.offsets.size()) return;
     next_position_ = std::max(next_position_, chunk.end_position);
     runs_.push_back({.chunk = pending.chunk,
@@ -151,7 +149,7 @@ void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int6
   if (const int64_t punctual_delay_ms = GetMaxPunctualDelayMs(table_.watermark_options);
       chunk.readable_timestamp > time + punctual_delay_ms) {
     max_delay_ms = punctual_delay_ms;
-    readable_time = std::min(chunk.readable_timestamp, arrival.wall_time_ms + kMaxTimestampLeadMs);
+    readable_time = std::min(chunk.readable_timestamp, GetMaxValidTimestamp(chunk));
   }
   const int64_t step = table_.GetFirstStep(readable_time);
   if (readable_time <= time + max_delay_ms || step <= table_.GetFirstStep(std::max(time, clock_.time))) return;
@@ -216,7 +214,7 @@ std::optional<bool> AppendOrderBuffer::ShouldIgnoreTimestamp(const PendingChunk&
   const ChunkArrival& arrival = pending.chunk->arrival;
   const int64_t timestamp = pending.chunk->timestamps[pending.record];
   if (table_.GetFirstStep(timestamp) <= table_.GetFirstStep(clock_.time)) return false;
-  if (timestamp > arrival.wall_time_ms + kMaxTimestampLeadMs) {
+  if (timestamp > GetMaxValidTimestamp(*pending.chunk)) {
     // Steps must keep ending even if the clock of every producer is ahead.
     table_.clock_history.RecordClock(arrival.time, arrival.min_wall_time_ms);
     return true;

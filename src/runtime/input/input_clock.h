@@ -5,6 +5,7 @@
 
 #include "common/environment.h"
 #include "connectors/source.h"
+#include "runtime/input/timestamp_lead.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -16,9 +17,10 @@ class InputClock {
  public:
   static constexpr int64_t kFutureRankOffset = kMinClock / 2;
 
-  // Must precede the other calls.
-  void RecordPlan(Duration now, int64_t median_wall_time_ms, int64_t max_clock) {
-    wall_offset_ms_ = std::max(wall_offset_ms_, median_wall_time_ms - ConvertToMs(now));
+  // Must precede the other calls. A `wall_time_ms` that is ahead does no harm, so it is the later of the nodes' median
+  // and the store's time.
+  void RecordPlan(Duration now, int64_t wall_time_ms, int64_t max_clock) {
+    wall_offset_ms_ = std::max(wall_offset_ms_, wall_time_ms - ConvertToMs(now));
     offset_ms_ = std::max(offset_ms_, max_clock - ConvertToMs(now));
   }
 
@@ -32,16 +34,15 @@ class InputClock {
     return std::max(GetTimeMs(caught_up_time), std::min(GetWallTimeMs(caught_up_time), max_rank));
   }
 
-  // A timestamp in the future of the median wall clock gets a negative rank. It then has no effect beside any other
+  // A timestamp in the future of the wall time gets a negative rank. It then has no effect beside any other
   // timestamp, but still orders a table that has no others, as when the wall clocks are far behind.
-  int64_t ConvertToRank(int64_t timestamp, Duration now) const {
+  int64_t ConvertToRank(int64_t timestamp, bool is_from_producer, Duration now) const {
     if (timestamp == kNoAppendTimestamp || timestamp >= -kFutureRankOffset) return kMinClock;
-    return timestamp > GetWallTimeMs(now) + kMaxTimestampLeadMs ? timestamp + kFutureRankOffset : timestamp;
+    return timestamp > GetWallTimeMs(now) + GetMaxTimestampLeadMs(is_from_producer) ? timestamp + kFutureRankOffset
+                                                                                    : timestamp;
   }
 
  private:
-  static constexpr int64_t kMaxTimestampLeadMs = 1000;
-
   static int64_t ConvertToMs(Duration time) { return time / std::chrono::milliseconds(1); }
   int64_t GetWallTimeMs(Duration time) const { return ConvertToMs(time) + wall_offset_ms_; }
 

@@ -394,14 +394,19 @@ size_t PipelineInput::ChooseSampleStride() const {
   return std::max<size_t>(GetBatchSize() / std::max(2 * entries_.size(), kMinSamplesPerBatch), 1);
 }
 
-int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
-  median_clock_.RecordPlan(scheduler_.GetTime(), plan.median_wall_time_ms, environment_.GetWallTimeMs());
+int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, const std::optional<StoreTime>& store_time,
+                                 std::map<int, TableEpoch>& tables) {
+  // The store's clock decides between two middle clocks. It never raises the lower one, since it may be that of a node.
+  const int64_t min_time_ms = plan.median_wall_time_ms - plan.median_spread_ms;
+  const int64_t median_time_ms =
+      store_time ? std::clamp(store_time->max_ms, min_time_ms, plan.median_wall_time_ms) : plan.median_wall_time_ms;
+  const int64_t max_time_ms = store_time ? std::max(store_time->max_ms, median_time_ms) : median_time_ms;
+  median_clock_.RecordPlan(scheduler_.GetTime(), median_time_ms, environment_.GetWallTimeMs());
   last_report_.reset();
   for (TableScanState& table : tables_) {
     table.median_clock_offset = median_clock_.GetOffset();
-    table.median_spread_ms = plan.median_spread_ms;
-    table.input_clock.RecordPlan(scheduler_.GetTime(), plan.median_wall_time_ms,
-                                 plan.pipelines[pipeline_index_].max_clock);
+    table.median_spread_ms = median_time_ms - min_time_ms;
+    table.input_clock.RecordPlan(scheduler_.GetTime(), max_time_ms, plan.pipelines[pipeline_index_].max_clock);
   }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const Duration now = scheduler_.GetTime();

@@ -52,7 +52,8 @@ class PipelineInput {
 
   // Adds the rows of the epoch to `tables`, by the index of their SourceStep. Returns the rank of the cut, which
   // in watermark order is the watermark after them.
-  int64_t ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables);
+  int64_t ApplyPlan(const EpochPlan& plan, const std::optional<StoreTime>& store_time,
+                    std::map<int, TableEpoch>& tables);
 
   void AddPartitionStates(std::vector<PartitionState>& states) const;
   void AddMetrics(EngineMetrics& metrics) const;

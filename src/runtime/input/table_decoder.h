@@ -59,7 +59,7 @@ struct DecodedChunk {
   std::vector<int64_t> timestamps;
   std::vector<RecordSegment> segments;
   int64_t readable_timestamp = kMinClock;  // See RecordChunk.
-  bool has_producer_timestamps = false;    // Likewise.
+  bool has_producer_timestamps = false;    // Likewise. Also in timestamp order.
   ChunkArrival arrival;
 
   std::span<const int64_t> GetPositions() const {

@@ -13,6 +13,7 @@ TimestampOrderBuffer::TimestampOrderBuffer(PartitionState state, const TableScan
 
 void TimestampOrderBuffer::PrepareChunk(const RecordChunk& records, DecodedChunk& chunk) {
   if (chunk.error) return;
+  chunk.has_producer_timestamps = records.has_producer_timestamps;
   auto ranks = std::make_shared<Column>(DataType{TypeKind::kBigInt}, chunk.rows.row_count);
   chunk.row_watermarks = ranks->mutable_data<int64_t>();
   const std::span<const int64_t> positions = chunk.GetPositions();
@@ -29,7 +30,7 @@ void TimestampOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t 
   const Duration now = chunk->arrival.time;
   if (chunk->arrival.caught_up_time) AdvanceFrontier(*chunk->arrival.caught_up_time, now);
   for (int64_t& rank : std::span(chunk->row_watermarks, chunk->rows.row_count)) {
-    rank = table_.input_clock.ConvertToRank(rank, now);
+    rank = table_.input_clock.ConvertToRank(rank, chunk->has_producer_timestamps, now);
     rank = clock_ = std::max({clock_, rank, rank < 0 ? min_cut_rank_ : kMinClock});
   }
   next_position_ = std::max(next_position_, chunk->end_position);

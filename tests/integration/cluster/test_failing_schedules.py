@@ -2,6 +2,7 @@
 
 import subprocess
 
+import pytest
 from known_bugs import mark_known_bug
 from lockstep_command import BINARY, PROJECT_ROOT
 
@@ -16,11 +17,11 @@ def test_cluster_version_waits_for_a_rejoining_node():
     run_schedule(9148246, "--kind=upgrade")
 
 
-@mark_known_bug(476, is_deterministic=False)
-def test_output_keeps_its_order_when_all_clocks_are_seconds_behind():
-    run_schedule(3, "--clock-error-ms=-5000", "tests/simulation/stateless_copy")
+@pytest.mark.parametrize("store_error_ms", [0, pytest.param(-5000, marks=mark_known_bug(476, is_deterministic=False))])
+def test_output_keeps_its_order_when_all_clocks_are_seconds_behind(store_error_ms):
+    errors = ["--clock-error-ms=-5000", f"--store-clock-error-ms={store_error_ms}"]
+    run_schedule(3, *errors, "tests/simulation/stateless_copy")
 
 
-@mark_known_bug(671, is_deterministic=False)
 def test_an_idle_partition_loses_no_punctual_record():
     run_schedule(7703086, "--kind=timing")

@@ -1,11 +1,11 @@
-"""A node with a wrong wall clock has no effect on a job whose store is a directory."""
+"""A node with a wrong wall clock has no effect on a job."""
 
 import json
 import subprocess
 import time
 
 import pytest
-from background_process import BackgroundProcess
+from background_process import BackgroundProcess, RunningJob
 from bounded_run import STALL_TIMEOUT_SECONDS
 from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
 from event_jobs import format_event, write_event_job
@@ -23,6 +23,7 @@ from kafka_jobs import (
 )
 from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
+from minio_server import BUCKET
 from server_process import wait_until
 from shifted_clocks import CLOCK_SOURCE, HOUR_SECONDS, YEAR_SECONDS
 from successor_jobs import AUTHORIZER_SETTINGS, run_kafka_tool
@@ -33,12 +34,17 @@ from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals
 pytestmark = pytest.mark.xdist_group("wrong_node_clock")
 
 
-def start_node_with_clock_offset(directory, offset_seconds):
-    """Starts a node whose wall clock is `offset_seconds` ahead, through a preloaded clock_gettime."""
+def build_clock_library(directory, offset_seconds):
+    """Returns the path of a library to preload, whose clock_gettime is `offset_seconds` ahead."""
     require_program("cc")
     library_path = directory / "clock.so"
     command = ["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-o", library_path, "-x", "c", "-"]
     subprocess.run(command, input=CLOCK_SOURCE, text=True, check=True)
+    return library_path
+
+
+def start_node_with_clock_offset(directory, offset_seconds):
+    library_path = build_clock_library(directory, offset_seconds)
     return BackgroundProcess(directory, "node", "--parallelism", 1, environment={"LD_PRELOAD": str(library_path)})
 
 
@@ -68,7 +74,7 @@ def test_node_with_a_wrong_clock_keeps_the_audit_trail(kafka, driver, tmp_path):
 
 @pytest.mark.parametrize(
     ("stops_node", "future_minutes"),
-    [(False, 45), (True, 45), pytest.param(True, 20, marks=mark_known_bug(664, is_deterministic=False))],
+    [(False, 45), (True, 45), (True, 20)],
 )
 def test_one_fast_clock_of_three_expires_no_state(stops_node, future_minutes, kafka, driver, tmp_path):
     """A timestamp in the future is replaced by the present, which the fast node must not take from its own clock."""
@@ -93,6 +99,18 @@ def test_one_fast_clock_of_three_expires_no_state(stops_node, future_minutes, ka
             )  # They take at least 2 s, in which the quiet partitions are raised.
         run_lockstep(tmp_path, "stop", "job")
     assert read_file_ids(tmp_path) == list(range(partition_count))
+
+
+def test_node_whose_clock_is_behind_follows_append_times(kafka, driver, monkeypatch, tmp_path):
+    """The duplicate follows over a TTL later. A backlog whose timestamps are ignored has both records in one tick."""
+    topic = create_topic(driver, settings={"message.timestamp.type": "LogAppendTime"})
+    driver.produce(topic, make_messages([0]))
+    time.sleep(1.5)
+    driver.produce(topic, make_messages([0]))
+    write_deduplication_job(tmp_path, get_table_options(kafka, topic) | BOUNDED, "1 s")
+    monkeypatch.setenv("LD_PRELOAD", str(build_clock_library(tmp_path, -10 * 60)))
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_file_ids(tmp_path) == [0, 0]
 
 
 def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink(kafka, driver, tmp_path):
@@ -190,7 +208,6 @@ def test_node_whose_clock_is_behind_does_not_fail_a_kafka_sink_without_alter_con
         assert consume_ids(driver, output_topic) == [0]
 
 
-@mark_known_bug(579, is_deterministic=False)
 def test_idle_timeout_applies_after_a_resume_under_a_leader_with_another_clock(kafka, driver, tmp_path):
     """Partition 1 is empty."""
     topic = EventTopic(kafka, driver, partition_count=2)
@@ -208,3 +225,21 @@ def test_idle_timeout_applies_after_a_resume_under_a_leader_with_another_clock(k
         submit_job(tmp_path, "job.sql")
         topic.produce_seconds([22])
         wait_until(lambda: 10 in read_totals(tmp_path, "totals"), "window 10", STALL_TIMEOUT_SECONDS)
+
+
+def test_leaders_measure_the_downtime_by_the_clock_of_s3(kafka, driver, minio, monkeypatch, tmp_path):
+    """By the nodes' clocks, the second run would wait 20 minutes for the empty partition 1."""
+    for name, value in minio.get_environment(minio.port).items():
+        monkeypatch.setenv(name, value)
+    topic = EventTopic(kafka, driver, partition_count=2)
+    options = {"scan.watermark.idle-timeout": "1 s", "scan.watermark.producer-retry-timeout": "1 h"}
+    (tmp_path / "job.sql").write_text(
+        topic.declare_table(options=options) + declare_sink("totals") + format_insert("totals")
+    )
+    for offset_seconds, seconds, window in [(-10 * 60, [1, 12], 0), (0, [22], 10)]:
+        monkeypatch.setenv("LD_PRELOAD", str(build_clock_library(tmp_path, offset_seconds)))
+        topic.produce_seconds(seconds)
+        with RunningJob(tmp_path, "--store", f"s3://{BUCKET}/{topic.name}") as job:
+            job.wait_until(lambda window=window: window in read_totals(tmp_path, "totals"), f"window {window}")
+            job.stop()
+        monkeypatch.delenv("LD_PRELOAD")
