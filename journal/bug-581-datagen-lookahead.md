@@ -4,6 +4,6 @@
 
 **Cause.** Between its rows, the reader reported `kPending`, which means that records may be unread. The outlier rule therefore waited for its whole lookahead.
 
-**Fix.** It reports `kCaughtUp`, as the Vireo generator does.
+**Fix.** It reports `kCaughtUp` to the engine, as the Vireo generator does. Reporting that to every caller ended a bare SELECT after one row, since the reference stops there.
 
 **Test.** The test of a join with a file in `test_datagen_source.py`, which was an expected failure.

@@ -31,6 +31,7 @@ struct ReadPosition {
   bool affects_idleness = false;        // Only then does the reader report PartitionObservation::rejects_writes.
   bool needs_readable_times = false;    // ReadResult::min_readable_age should also cover the time between two reads.
   bool needs_transaction_ends = false;  // Only then does RecordChunk::readable_timestamp account for transactions.
+  bool needs_confirmations = false;  // Only then does `datagen` return kCaughtUp, at which the reference stops reading.
 };
 
 // The append timestamp of a record that has none. It is below every clock, so it moves none.

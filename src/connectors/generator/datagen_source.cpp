@@ -35,8 +35,11 @@ struct DatagenTable {
 // generates values.
 class DatagenReader final : public PartitionReader {
  public:
-  DatagenReader(const DatagenTable& table, int64_t start_ms, int64_t offset, Task on_readable)
-      : table_(table), start_ms_(start_ms), next_offset_(offset) {
+  DatagenReader(const DatagenTable& table, int64_t start_ms, const ReadPosition& position, Task on_readable)
+      : table_(table),
+        start_ms_(start_ms),
+        waiting_status_(position.needs_confirmations ? ReadStatus::kCaughtUp : ReadStatus::kPending),
+        next_offset_(position.offset) {
     if (table.IsBounded() || !on_readable) return;
     waker_ = std::jthread([this, on_readable = std::move(on_readable)](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kWakeInterval)) {
@@ -50,7 +53,7 @@ class DatagenReader final : public PartitionReader {
     const int64_t due_count = CountDueRows();
     if (due_count <= next_offset_) {
       is_waiting_ = true;
-      return {.status = ReadStatus::kCaughtUp, .unread_record_count = 0, .caught_up_age = {}};
+      return {.status = waiting_status_, .unread_record_count = 0, .caught_up_age = {}, .is_at_readable_end = true};
     }
     auto chunk = std::make_unique<RecordChunk>();
     chunk->next_offset = std::min(due_count, next_offset_ + static_cast<int64_t>(max_bytes) / kEstimatedRowSize + 1);
@@ -72,6 +75,7 @@ class DatagenReader final : public PartitionReader {
 
   const DatagenTable& table_;
   const int64_t start_ms_;
+  const ReadStatus waiting_status_;
   std::atomic<int64_t> next_offset_;
   std::atomic<bool> is_waiting_ = false;
   std::jthread waker_;
@@ -83,8 +87,7 @@ class DatagenSession final : public SourceSession {
 
   std::unique_ptr<PartitionReader> OpenPartition(int /*partition_index*/, const PartitionInfo& partition,
                                                  const ReadPosition& position, Task on_readable) override {
-    return std::make_unique<DatagenReader>(*table_, std::stoll(partition.descriptor), position.offset,
-                                           std::move(on_readable));
+    return std::make_unique<DatagenReader>(*table_, std::stoll(partition.descriptor), position, std::move(on_readable));
   }
 
  private:

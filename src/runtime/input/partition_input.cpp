@@ -346,7 +346,8 @@ void PartitionInput::RefreshStatus() {
   NotifyChange();
 }
 
-std::unique_ptr<PartitionReader> PartitionInput::OpenReader(const ReadPosition& position, Task on_readable) {
+std::unique_ptr<PartitionReader> PartitionInput::OpenReader(ReadPosition position, Task on_readable) {
+  position.needs_confirmations = true;
   Task notify = [this, on_readable = std::move(on_readable)] { scheduler_.PostEvent(on_readable); };
   return table_.session->OpenPartition(GetPartitionIndex(buffer_->partition_id()), info_, position, std::move(notify));
 }

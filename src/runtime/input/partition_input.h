@@ -104,7 +104,7 @@ class PartitionInput {
   void FinishDecoding(uint64_t sequence, CompletedRead read);
   void AppendChunk(CompletedRead& read);
   // `on_readable` runs with the mutex.
-  std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
+  std::unique_ptr<PartitionReader> OpenReader(ReadPosition position, Task on_readable);
   void NotifyChange();
 
   TableScanState& table_;
