@@ -115,8 +115,8 @@ final class AppendOrder {
         long legacyEndTick = schedule.listOverrides(source.tableName(), 0).stream()
                 .filter(entry -> entry.kind().equals("end_legacy_clock"))
                 .mapToLong(entry -> entry.getStep("step").tick).findFirst().orElse(Long.MIN_VALUE);
-        long legacyEndMillis = Math.clamp(legacyEndTick, -MAX_CLOCK, MAX_CLOCK / settings.tickIntervalMillis)
-                * settings.tickIntervalMillis;
+        long maxTick = MAX_CLOCK / settings.tickIntervalMillis;
+        long legacyEndMillis = Math.clamp(legacyEndTick, -maxTick - 1, maxTick) * settings.tickIntervalMillis;
         Map<Long, Long> tickStartOffsets = new TreeMap<>();
         for (long offset = 0; !partition.rows().isEmpty(); offset++) {
             RowData row = partition.rows().poll();
