@@ -58,3 +58,16 @@ logical Calc or join condition at which it fails. No earlier row can have failed
 The entry has the row's values and no offset: storing one with each row would cost 16 bytes in every deduplication and join. `CalcNode::checks` and errors inside aggregate functions are not skipped.
 
 `test_a_row_in_state_that_fails_a_function_is_skipped` replaces the expected failure, which demanded that a guard count as a repair. Half of the native fuzzer's jobs have the setting.
+
+## Inside an aggregate
+
+Two failures remained for a stored row, and the setting now gets past both without a change of any plan or state.
+
+| Failure | Options | Choice |
+|---|---|---|
+| One of `CalcNode::checks` | Drop the row; keep it | Keep and list it. No fingerprint covers a check, so queries with and without it share streams and operators, and a drop would take the row from all of them. SQL defines its value; only Flink's is uncertain. |
+| A NULL event time in a window aggregate | A further filter; the time transform | The latter drops a row that none of its aggregates could take. A filter would change which aggregates share their state. |
+
+A legacy window reads NULL as 1970, so beside one on the same stream, the row is not dropped and still fails the other aggregate. A LISTAGG beyond the length of a STRING also still fails: it is no single row's fault.
+
+The cost is one test for a NULL mask in each batch of results. `test_failing_aggregate_input.py` replaces the expected failure, and also checks the rows.

@@ -222,7 +222,7 @@ OperatorFactory CompileSessionAssignOperator(const LogicalNode& node, bool emits
   const TimeColumn time{TimeColumn::Kind::kEventTime,
                         MakeColumnReference(assign.time_column, types[assign.time_column]), assign.window.time_zone};
   const auto plan = std::make_shared<SessionAssignPlan>(
-      SessionAssignPlan{assign, types, CreateTimeTransform({time}, {}),
+      SessionAssignPlan{assign, types, CreateTimeTransform({time}, {}, nullptr),
                         CompileSessionOperator({CreateRowListAggregate(node)}), emits_sort_keys});
   return [plan] { return std::make_unique<SessionAssignOperator>(plan); };
 }

@@ -12,6 +12,7 @@
 #include "native/timestamp_truncation.h"
 #include "plan/fingerprint.h"
 #include "plan/fire_time_order.h"
+#include "plan/node_kinds.h"
 
 namespace lockstep {
 namespace {
@@ -76,6 +77,17 @@ ExpressionPtr BindFilter(const ExpressionPtr& filter, std::span<const Expression
   });
 }
 
+// See CreateTimeTransform.
+ExpressionPtr CreateResultFilter(const std::vector<AggregateRequest>& requests) {
+  if (!ContainsStatefulNode(*requests.front().node->inputs.front())) return nullptr;
+  std::vector<ExpressionPtr> filters;
+  for (const AggregateRequest& request : requests) {
+    if (!request.filter) return MakeLiteral({true}, {TypeKind::kBoolean});
+    filters.push_back(request.filter);
+  }
+  return filters.size() == 1 ? filters.front() : CombineConditions("OR", std::move(filters));
+}
+
 }  // namespace
 
 StreamId AddTransformNode(StreamId input, std::string description, std::shared_ptr<const Transform> transform,
@@ -136,7 +148,8 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
     const auto keys = SelectElements(aggregate.projections, aggregate.definition.aggregate().key_columns);
     aggregate.keys.insert(aggregate.keys.begin(), keys.begin(), keys.end());
   }
-  const std::shared_ptr<const Transform> transform = CreateTimeTransform(time_columns, comparisons);
+  const std::shared_ptr<const Transform> transform =
+      CreateTimeTransform(time_columns, comparisons, CreateResultFilter(requests));
   for (const StreamId stream : input.streams) {
     timed_input.streams.push_back(AddTransformNode(stream, "Convert times for aggregates", transform, nodes));
   }

@@ -184,7 +184,9 @@ class PhysicalPlanner {
   void PlanAggregateGroup(AggregateGroup& group) {
     group.input.column_signatures =
         builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
-    for (StreamId& stream : group.input.streams) stream = builder_.AddChecks(stream, group.checks);
+    for (StreamId& stream : group.input.streams)
+      stream =
+          builder_.AddChecks(stream, group.checks, ContainsStatefulNode(*group.requests.front().node->inputs.front()));
     const std::vector<StreamId> outputs =
         PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
     for (size_t index = 0; index < outputs.size(); ++index) group.operators[index]->output = outputs[index];
@@ -354,7 +356,7 @@ class PhysicalPlanner {
     for (const ReplacedNode& input : node.inputs) {
       const int last_column = static_cast<int>(input.logical->schema.size()) - 1;
       const bool needs_last_column = calc == nullptr || can_fail_on_results || ReadsColumn(*calc, last_column);
-      for (const StreamView& view : PlanViews(input, feeds_state, needs_last_column)) {
+      for (StreamView& view : PlanViews(input, feeds_state, needs_last_column)) {
         if (HasOperation<UnionNode>(logical)) {
           const StreamId stream =
               builder_.AddTruncation(builder_.Materialize(view), FindTruncatedColumns(logical.schema));
@@ -362,6 +364,7 @@ class PhysicalPlanner {
         } else if (can_fail_on_results) {
           views.push_back(builder_.ApplyResultCalc(view, *calc, node.signature));
         } else if (calc != nullptr) {
+          view.checks_results = ContainsStatefulNode(logical);
           views.push_back(builder_.ApplyCalc(view, *calc, input.signature, node.signature));
         } else {
           views.push_back(PlanTransform(node, builder_.Materialize(view), needs_window_time));

@@ -297,8 +297,8 @@ std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool 
   const std::shared_ptr<const Transform> transform = ContainsStatefulNode(*node)
                                                          ? CreateResultCalcTransform(calc->filter, calc->projections)
                                                          : CreateCalcTransform(calc->filter, calc->projections);
-  return std::make_unique<TransformStage>(calc->checks.empty() ? transform
-                                                               : CreateCheckTransform(calc->checks, transform));
+  return std::make_unique<TransformStage>(
+      calc->checks.empty() ? transform : CreateCheckTransform(calc->checks, ContainsStatefulNode(*node), transform));
 }
 
 }  // namespace lockstep

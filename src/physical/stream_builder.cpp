@@ -98,6 +98,7 @@ StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, std::string sign
 
 StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const std::string& input_signature,
                                     const std::string& signature) {
+  const bool checks_results = view.checks_results;
   const bool can_filter_fail = calc.filter && CanFail(*calc.filter);
   // Substituting calls into calls would evaluate them repeatedly, and a chain of views would grow exponentially.
   const bool has_nested_calls =
@@ -108,7 +109,7 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
   const auto substitute = [&](const ExpressionPtr& expression) {
     return ReplaceColumns(expression, [&](const Expression& column) { return view.projections[column.column_index]; });
   };
-  StreamView result{view.stream, view.signature, view.filter, {}, view.checks};
+  StreamView result{view.stream, view.signature, view.filter, {}, view.checks, checks_results};
   for (const ExpressionPtr& check : calc.checks) {
     result.checks.push_back(view.filter ? MakeCall("CASE", {view.filter, substitute(check)}) : substitute(check));
   }
@@ -123,15 +124,16 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
 
 StreamView StreamBuilder::ApplyResultCalc(const StreamView& view, const CalcNode& calc, const std::string& signature) {
   const std::string prefix = calc.filter ? fmt::format("Filter {}, project ", ToString(*calc.filter)) : "Project ";
-  const StreamId stream =
-      AddTransform(AddChecks(Materialize(view), calc.checks), signature, prefix + JoinExpressions(calc.projections),
-                   [&] { return CreateResultCalcTransform(calc.filter, calc.projections); });
+  const StreamId stream = AddTransform(AddChecks(Materialize(view), calc.checks, /*reads_results=*/true), signature,
+                                       prefix + JoinExpressions(calc.projections),
+                                       [&] { return CreateResultCalcTransform(calc.filter, calc.projections); });
   return CreateMaterializedView(stream, signature, calc.projections);
 }
 
 StreamId StreamBuilder::Materialize(const StreamView& view) {
   if (!view.checks.empty())
-    return Materialize({AddChecks(view.stream, view.checks), view.signature, view.filter, view.projections});
+    return Materialize(
+        {AddChecks(view.stream, view.checks, view.checks_results), view.signature, view.filter, view.projections});
   if (view.filter) return Materialize(ApplySharedFilter(view));
   FingerprintBuilder identity("projections");
   for (const ExpressionPtr& projection : view.projections) identity.Add(ComputeFingerprint(*projection));
@@ -166,12 +168,12 @@ StreamId StreamBuilder::AddTransform(StreamId input, const std::string& identity
   return entry->second;
 }
 
-StreamId StreamBuilder::AddChecks(StreamId input, const std::vector<ExpressionPtr>& checks) {
+StreamId StreamBuilder::AddChecks(StreamId input, const std::vector<ExpressionPtr>& checks, bool reads_results) {
   if (checks.empty()) return input;
   FingerprintBuilder identity("checks");
   for (const ExpressionPtr& check : checks) identity.Add(ComputeFingerprint(*check));
   return AddTransform(input, identity.Finish(), "Check " + JoinExpressions(checks),
-                      [&] { return CreateCheckTransform(checks); });
+                      [&] { return CreateCheckTransform(checks, reads_results); });
 }
 
 StreamId StreamBuilder::AddTruncation(StreamId input, const std::vector<int>& columns) {

@@ -18,6 +18,7 @@ struct StreamView {
   ExpressionPtr filter;   // Or nullptr.
   std::vector<ExpressionPtr> projections;
   std::vector<ExpressionPtr> checks;  // For every row of `stream`. They can fail; see CalcNode::checks.
+  bool checks_results = false;        // Whether a stateful node is below the Calcs of `checks`.
 };
 
 // Whether its filter or a projection can fail.
@@ -53,7 +54,7 @@ class StreamBuilder {
                         const std::function<std::shared_ptr<const Transform>()>& create_transform);
 
   // Returns a stream with the rows and columns of `input` that has evaluated `checks`.
-  StreamId AddChecks(StreamId input, const std::vector<ExpressionPtr>& checks);
+  StreamId AddChecks(StreamId input, const std::vector<ExpressionPtr>& checks, bool reads_results);
 
   // Drops the sub-millisecond digits of `columns` (native/timestamp_truncation.h).
   StreamId AddTruncation(StreamId input, const std::vector<int>& columns);

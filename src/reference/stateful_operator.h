@@ -14,7 +14,7 @@ class StatefulOperator : public RowOperator {
  public:
   using StateConsumer = std::function<void(const Row& key, const Value& value)>;
 
-  explicit StatefulOperator(LogicalNodePtr node) : node_(std::move(node)) {}
+  explicit StatefulOperator(LogicalNodePtr node);
 
   void ProcessRow(int input_index, const Row& row, RowCollector& collector) final;
   void ProcessWatermark(int64_t watermark, RowCollector& collector) final;
@@ -30,8 +30,12 @@ class StatefulOperator : public RowOperator {
 
  private:
   LogicalNodePtr node_;
+  int required_time_column_;
   int64_t watermark_ = kMinWatermark;
 };
+
+// Whether `node` or a node below it has state, so that its rows are results (types/failing_results.h).
+bool HasStatefulOperator(const LogicalNodePtr& node);
 
 Row SelectColumns(const Row& row, std::span<const int> columns);
 

@@ -4,6 +4,7 @@
 #include "expression/row_evaluator.h"
 #include "reference/operator_factories.h"
 #include "reference/shuffle.h"
+#include "reference/stateful_operator.h"
 #include "reference/window.h"
 #include "types/failing_results.h"
 #include "types/order_key.h"
@@ -21,16 +22,6 @@ class StatelessOperator : public RowOperator {
   }
 };
 
-bool HasStatefulOperator(const LogicalNodePtr& node) {
-  const auto& operation = node->operation;
-  const auto* assign = std::get_if<WindowAssignNode>(&operation);
-  const bool is_stateless =
-      std::holds_alternative<ScanNode>(operation) || std::holds_alternative<CalcNode>(operation) ||
-      std::holds_alternative<UnionNode>(operation) || std::holds_alternative<UnnestNode>(operation) ||
-      (assign != nullptr && assign->window.kind != WindowKind::kSession);
-  return !is_stateless || std::ranges::any_of(node->inputs, HasStatefulOperator);
-}
-
 class CalcOperator final : public StatelessOperator {
  public:
   CalcOperator(const LogicalNodePtr& input, const CalcNode& calc)
@@ -41,11 +32,20 @@ class CalcOperator final : public StatelessOperator {
   }
 
   void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
-    for (const RowEvaluator& check : checks_) check(row);
+    EvaluateChecks(row);
     if (std::optional<Row> result = EvaluateOrSkipRow(row)) collector.Emit(*std::move(result), nullptr);
   }
 
  private:
+  void EvaluateChecks(const Row& row) const {
+    try {
+      for (const RowEvaluator& check : checks_) check(row);
+    } catch (const JobError& error) {
+      if (!reads_results_) throw;
+      FailingResultScope::SkipOrThrow(row, input_->schema, error, SkipEffect::kKeepsRow);
+    }
+  }
+
   std::optional<Row> EvaluateOrSkipRow(const Row& row) const {
     try {
       return EvaluateRow(row);

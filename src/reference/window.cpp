@@ -4,6 +4,7 @@
 
 #include "plan/fire_time_order.h"
 #include "reference/stateful_operator.h"
+#include "types/failing_results.h"
 
 namespace lockstep {
 
@@ -16,7 +17,7 @@ int64_t AlignDown(int64_t time, int64_t length, int64_t offset) {
 }
 
 int64_t GetLocalTime(const WindowSpec& spec, const Value& event_time) {
-  if (event_time.IsNull() && !spec.is_legacy) throw JobError("the event time of a row in a window aggregate is NULL");
+  if (event_time.IsNull() && !spec.is_legacy) throw JobError("{}", kNullEventTimeMessage);
   const int64_t millis = GetMillisOrZero(event_time);
   return spec.time_zone.IsUtc() ? millis : spec.time_zone.ToLocalTime(millis);
 }

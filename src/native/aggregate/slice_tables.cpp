@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/simd.h"
+#include "types/failing_results.h"
 #include "types/record_error.h"
 
 namespace lockstep {
@@ -182,8 +183,7 @@ const int64_t* GetLocalTimes(const Batch& input) {
   const Column& times = *input.columns.back();
   const std::span nulls(times.nulls(), times.nulls() != nullptr ? input.row_count : 0);
   if (std::ranges::count(nulls, 1) != 0) {
-    ThrowRowError(input, std::ranges::find(nulls, 1) - nulls.begin(),
-                  "the event time of a row in a window aggregate is NULL");
+    ThrowRowError(input, std::ranges::find(nulls, 1) - nulls.begin(), kNullEventTimeMessage);
   }
   return times.data<int64_t>();
 }

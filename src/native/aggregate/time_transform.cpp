@@ -5,6 +5,7 @@
 #include "native/aggregate/slice_tables.h"
 #include "native/window_assigner.h"
 #include "plan/fire_time_order.h"
+#include "types/failing_results.h"
 #include "types/record_error.h"
 
 namespace lockstep {
@@ -37,8 +38,10 @@ ColumnPtr ConvertTimestamps(const Column& timestamps, const TimeColumn& conversi
 
 class TimeTransform final : public Transform {
  public:
-  TimeTransform(std::vector<TimeColumn> time_columns, const std::vector<ExpressionPtr>& conditions)
+  TimeTransform(std::vector<TimeColumn> time_columns, const std::vector<ExpressionPtr>& conditions,
+                const ExpressionPtr& result_filter)
       : time_columns_(std::move(time_columns)) {
+    if (result_filter) result_filter_ = CompileColumnEvaluator(result_filter);
     for (const TimeColumn& column : time_columns_) evaluators_.push_back(CompileColumnEvaluator(column.timestamp));
     std::ranges::transform(conditions, std::back_inserter(conditions_), CompileColumnEvaluator);
   }
@@ -52,13 +55,29 @@ class TimeTransform final : public Transform {
     }
     for (const ColumnEvaluator& condition : conditions_) output.columns.push_back(ApplyWithRowErrors(input, condition));
     output.columns.insert(output.columns.end(), input.columns.begin(), input.columns.end());
-    return output;
+    return result_filter_ ? SkipUntimedResults(input, std::move(output)) : output;
   }
 
  private:
+  Batch SkipUntimedResults(const Batch& input, Batch output) const {
+    const auto times = std::span(output.columns).first(time_columns_.size());
+    if (std::ranges::any_of(times, [](const ColumnPtr& column) { return column->nulls() == nullptr; })) return output;
+    std::vector<uint32_t> timed_rows;
+    std::vector<uint32_t> untimed_rows;
+    for (uint32_t row = 0; row < input.row_count; ++row) {
+      const bool is_untimed = std::ranges::all_of(times, [&](const ColumnPtr& column) { return column->IsNull(row); });
+      (is_untimed ? untimed_rows : timed_rows).push_back(row);
+    }
+    FailingResultScope::SkipFailingRows(TakeRows(input, untimed_rows), [&](const Batch& row) {
+      if (result_filter_(row)->data<uint8_t>()[0] != 0) ThrowRowError(row, 0, kNullEventTimeMessage);
+    });
+    return timed_rows.empty() ? Batch() : TakeRows(output, timed_rows);
+  }
+
   std::vector<TimeColumn> time_columns_;
   std::vector<ColumnEvaluator> evaluators_;
   std::vector<ColumnEvaluator> conditions_;
+  ColumnEvaluator result_filter_;
 };
 
 class TimeValidation final : public ExpressionTransform {
@@ -88,8 +107,9 @@ std::shared_ptr<const ExpressionTransform> AddTimeValidation(std::shared_ptr<con
 }
 
 std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns,
-                                                     const std::vector<ExpressionPtr>& conditions) {
-  return std::make_shared<TimeTransform>(std::move(time_columns), conditions);
+                                                     const std::vector<ExpressionPtr>& conditions,
+                                                     const ExpressionPtr& result_filter) {
+  return std::make_shared<TimeTransform>(std::move(time_columns), conditions, result_filter);
 }
 
 }  // namespace lockstep

@@ -24,8 +24,12 @@ struct TimeColumn {
 };
 
 // Outputs `time_columns`, then `conditions` over the input, then the input's columns.
+//
+// If the rows are results of an operator, `result_filter` selects those that an aggregate takes. One whose event times
+// are all NULL is then dropped, provided that the filter rejects it or the FailingResultScope skips it.
 std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns,
-                                                     const std::vector<ExpressionPtr>& conditions);
+                                                     const std::vector<ExpressionPtr>& conditions,
+                                                     const ExpressionPtr& result_filter);
 
 // Makes `transform`, which outputs the input of an aggregate, throw as the aggregate does for a NULL event time.
 std::shared_ptr<const ExpressionTransform> AddTimeValidation(std::shared_ptr<const ExpressionTransform> transform);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "native/expression/column_program.h"
+#include "types/failing_results.h"
 #include "types/record_error.h"
 
 namespace lockstep {
@@ -65,16 +66,22 @@ class CalcTransform final : public ExpressionTransform {
 
 class CheckTransform final : public Transform {
  public:
-  CheckTransform(const std::vector<ExpressionPtr>& checks, std::shared_ptr<const Transform> next)
-      : checks_(nullptr, checks), next_(std::move(next)) {}
+  CheckTransform(const std::vector<ExpressionPtr>& checks, bool reads_results, std::shared_ptr<const Transform> next)
+      : checks_(nullptr, checks), reads_results_(reads_results), next_(std::move(next)) {}
 
   Batch Apply(const Batch& input) const override {
-    checks_.Apply(input);
+    try {
+      checks_.Apply(input);
+    } catch (const JobError&) {
+      if (!reads_results_) throw;
+      FailingResultScope::SkipFailingRows(input, [&](const Batch& row) { checks_.Apply(row); }, SkipEffect::kKeepsRow);
+    }
     return next_ ? next_->Apply(input) : input;
   }
 
  private:
   CalcTransform checks_;
+  bool reads_results_;
   std::shared_ptr<const Transform> next_;
 };
 
@@ -102,9 +109,9 @@ std::shared_ptr<const Transform> CreatePrependingTransform(const std::vector<Exp
   return std::make_shared<PrependingTransform>(expressions);
 }
 
-std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks,
+std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks, bool reads_results,
                                                       std::shared_ptr<const Transform> next) {
-  return std::make_shared<CheckTransform>(checks, std::move(next));
+  return std::make_shared<CheckTransform>(checks, reads_results, std::move(next));
 }
 
 ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression) {

@@ -36,8 +36,9 @@ std::shared_ptr<const ExpressionTransform> CreateCalcTransform(const ExpressionP
 // Outputs `expressions` and then the columns of its input. They refer to that output, and each only to earlier results.
 std::shared_ptr<const Transform> CreatePrependingTransform(const std::vector<ExpressionPtr>& expressions);
 
-// Evaluates `checks` for their errors, and outputs its input, or the result of the Calc `next`.
-std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks,
+// Evaluates `checks` for their errors, and outputs its input, or the result of the Calc `next`. With
+// `reads_results`, the FailingResultScope decides about an error.
+std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks, bool reads_results,
                                                       std::shared_ptr<const Transform> next = nullptr);
 
 }  // namespace lockstep
