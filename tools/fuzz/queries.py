@@ -280,23 +280,24 @@ class QueryGenerator:
             stream = add_over_aggregate(self, self.generate_stream(depth - 1, other, allows_cascade))
         elif choice < 0.35:
             stream = add_temporal_join(self, self.generate_stream(depth - 1, other, allows_cascade))
-        elif choice < 0.4:
-            stream = self.add_window_copies(self.generate_stream(depth - 1, other, allows_cascade), allows_cascade)
+        elif choice < 0.4 and allows_cascade:
+            stream = self.add_window_copies(self.generate_stream(depth - 1, other))
         else:
             stream = self.add_unnest(self.choose_table(other))
         if 0.08 <= choice < 0.35:
             self.operators.add(DERIVED_STREAM)
         return self.add_calculation(stream) if self.draw_flag(0.3) else stream
 
-    def add_window_copies(self, source: Relation, allows_window_time: bool) -> Relation:
+    def add_window_copies(self, source: Relation) -> Relation:
         """Returns the rows of a window table function as a stream, whose consumer sees the order of a row's copies."""
         window = self.choose_window(allows_session=False)
         self.operators.add(f"{window.kind} table function as a stream")
-        start = Column(self.create_name("w"), Kind.TIMESTAMP, "TIMESTAMP(3)")
-        end = Column(self.create_name("w"), Kind.TIMESTAMP, "TIMESTAMP(3)")
-        time = "window_time AS ts" if allows_window_time and self.draw_flag(0.5) else "ts"
-        select_list = join_names(source.columns, f"window_start AS {start.name}", f"window_end AS {end.name}", time)
-        result = replace(source, columns=(*source.columns, start, end), size=source.size.scale(window.count_copies()))
+        bound = Column(self.create_name("w"), Kind.TIMESTAMP, "TIMESTAMP(3)")
+        # Flink's planner fails on a further window aggregate over the original time.
+        time = "ts" if self.draw_flag(0.1) else "window_time AS ts"
+        bound_name = "window_end" if window.kind == "CUMULATE" else "window_start"
+        select_list = join_names(source.columns, f"{bound_name} AS {bound.name}", time)
+        result = replace(source, columns=(*source.columns, bound), size=source.size.scale(window.count_copies()))
         return self.add_step(f"SELECT {select_list} FROM {window.format_table_function(source)}", result)
 
     def add_window_assignment(self, source: Relation, window: Window, keys: Sequence[Column] = ()) -> Relation:
