@@ -89,3 +89,20 @@ Every UNNEST of rows has a check, whose `$HAS_SURROGATE` built a `Value` for eac
 | With the check | 7.25 | |
 | Unpack only a value whose packed bytes can be a surrogate | 2.90 | Kept |
 | Also exempt `$SKIP_NULL_ROWS` and `$ORDINALS`, so that unread fields are again not decoded | 2.60 | Rejected: in 6 of 56 probed queries a JSON sink then got `?` for an element's surrogate, where the job now fails. `KeepCopiedSurrogates` must first follow these functions. |
+
+## Computing with the half
+
+| Form | Fix |
+|---|---|
+| LPAD, RPAD, OVERLAY or JSON_VALUE yields a half | Each has a kernel that keeps it and one that gives `?`. `SelectHalfPairRules` follows the result to its consumer, and leaves the failing kernel where that is unknown. Below state only the kernel changes, which no fingerprint covers. |
+| A regular expression, LIKE, JSON_VALUE or an equality of computed strings reads one | In a query that is one Calc, the value from substitutes is now the result instead of a check. A record that also has a real U+E000 to U+E7FF still fails. |
+| `\b` after over 30 marks | A PCRE2 callout replaces the 31 lookbehinds. It remembers the last run of marks, so a long one takes linear time. |
+
+Of 129 probed queries with rows in Flink, 10 gave them before and 118 do now. The other 11 fail the job, and none differs silently. A record without a half pays one more search for the byte 0xED, which was not timed.
+The cases `cut_surrogate_pair*`, `surrogates_in_patterns` and `regex_boundary_after_many_marks` failed before.
+
+Still open:
+
+- Below state or an UNNEST, computing from substitutes needs the marked column as an input, which renames the state above it. The check stays. A half that a function cuts has no marked column, so a comparison with `?` fails too (`cut_surrogate_pair_compared`).
+- Flink's Avro reader reuses one `HashMap`, whose capacity depends on the earlier records of its split and on its last restart. So a record has no order of its own to reproduce.
+- The JDK's zone and Unicode data were not attempted.

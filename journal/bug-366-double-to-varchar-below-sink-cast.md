@@ -23,3 +23,7 @@ fails the job where Flink wraps around.
 **Test.** The cases `double_to_varchar_below_sink_cast` and `double_to_varchar_below_other_casts` failed before. `double_to_varchar_in_simplified_case` in `tests/open_bug_cases` shows the rest.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Exact numbers.** `CAST(CAST(n AS STRING) AS TINYINT)` now wraps around, and a DECIMAL that overflows is NULL, also through a view or a VARCHAR that holds every digit. Removing the inner cast would
+rename the state above it, so the outer cast only gets another kernel (`BindFromNumberText`), which differs where the job used to fail. Flink keeps both casts for BOOLEAN and TRY_CAST. The cases
+`number_text_to_*` failed before.

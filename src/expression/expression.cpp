@@ -148,6 +148,9 @@ ExpressionPtr ReplaceColumns(const ExpressionPtr& expression,
     if (was_not_null_column) argument = GuardAgainstOverflow(argument, copy->type);
     copy->node_count += argument->node_count;
   }
+  if (copy->function_name == "CAST" && copy->type.IsNumeric() && FindPrintedNumber(*copy->arguments[0]) != nullptr)
+    copy->kernel =
+        BindCast({.name = "CAST", .arguments = copy->arguments, .stored_type = copy->type}, copy->type)->kernel;
   return copy;
 }
 

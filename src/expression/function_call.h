@@ -98,6 +98,9 @@ inline bool ProducesRawJson(const Expression& expression) {
   return expression.function_name == "JSON_OBJECT" || expression.function_name == "JSON_ARRAY";
 }
 
+// Returns the integer or DECIMAL that `expression` casts to a string type that holds all its digits, or nullptr.
+const Expression* FindPrintedNumber(const Expression& expression);
+
 DataType MakeArrayType(DataType element_type);
 ExpressionPtr MakeStringLiteral(std::string text);
 

@@ -31,6 +31,17 @@ constexpr auto kTranscendentalFunctions =
 
 }  // namespace
 
+std::string GetVariantName(const std::string& function_name, HalfPairRule rule) {
+  if (rule == HalfPairRule::kFail) return function_name;
+  return fmt::format("${}_{}_HALF_PAIRS", function_name, rule == HalfPairRule::kKeep ? "KEEPING" : "ERASING");
+}
+
+void RegisterVariants(FunctionRegistry& registry, const std::string& function_name,
+                      ExpressionPtr (*resolve)(HalfPairRule rule, FunctionCall& call)) {
+  for (const HalfPairRule rule : {HalfPairRule::kFail, HalfPairRule::kErase, HalfPairRule::kKeep})
+    registry[GetVariantName(function_name, rule)] = std::bind_front(resolve, rule);
+}
+
 const FunctionRegistry& GetFunctionRegistry() {
   static const FunctionRegistry kRegistry = [] {
     FunctionRegistry registry;

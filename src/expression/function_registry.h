@@ -5,6 +5,7 @@
 #include <string>
 
 #include "expression/function_call.h"
+#include "expression/utf8.h"
 
 namespace lockstep {
 
@@ -21,6 +22,11 @@ FunctionResolver CreateResolver(const std::vector<TypeFamily>& families, TypeKin
     return call.Bind(result_kind, function, can_fail);
   };
 }
+
+// A function that can return half of a surrogate pair has a variant for each rule. That for kFail has its own name.
+std::string GetVariantName(const std::string& function_name, HalfPairRule rule);
+void RegisterVariants(FunctionRegistry& registry, const std::string& function_name,
+                      ExpressionPtr (*resolve)(HalfPairRule rule, FunctionCall& call));
 
 // Every scalar function by its upper-case name.
 const FunctionRegistry& GetFunctionRegistry();

@@ -2,6 +2,7 @@
 
 #define PCRE2_CODE_UNIT_WIDTH 8
 #include <pcre2.h>
+#include <unicode/uchar.h>
 
 #include "common/error.h"
 #include "expression/utf8.h"
@@ -16,6 +17,28 @@ constexpr size_t kMaxStackSize = 64 << 20;
 
 template <typename T>
 using Pcre2Pointer = std::unique_ptr<T, void (*)(T*)>;
+
+// Returns 0, which lets the match continue, if only nonspacing marks separate the position from a preceding letter or
+// digit. Java reads UTF-16 units there, so a supplementary character is neither. `data` is a JavaRegex::MarkRun.
+int TestFollowsBaseCharacter(pcre2_callout_block* block, void* data) {
+  auto& last_run = *static_cast<JavaRegex::MarkRun*>(data);
+  const size_t position = block->current_position;
+  if (position < last_run.begin || position > last_run.end) {
+    const std::string_view text(reinterpret_cast<const char*>(block->subject), block->subject_length);
+    const auto is_mark = [](std::string_view character) {
+      return !character.empty() && !IsSupplementaryLeadByte(character.front()) &&
+             u_charType(DecodeCodePoint(character)) == U_NON_SPACING_MARK;
+    };
+    std::string_view before = text.substr(0, position);
+    std::string_view after = text.substr(position);
+    while (is_mark(GetSuffix(before, 1))) before.remove_suffix(GetSuffix(before, 1).size());
+    while (is_mark(GetPrefix(after, 1))) ConsumeCodePoint(after);
+    const std::string_view base = GetSuffix(before, 1);
+    last_run = {before.size(), text.size() - after.size(),
+                !base.empty() && !IsSupplementaryLeadByte(base.front()) && u_isalnum(DecodeCodePoint(base)) != 0};
+  }
+  return last_run.has_base ? 0 : 1;
+}
 
 // The memory that one thread needs for a search.
 struct SearchState {
@@ -61,6 +84,8 @@ bool JavaRegex::MatchesWhole(std::string_view text) const {
 
 bool JavaRegex::MayMatchWithPrefix(std::string_view prefix) const {
   const SearchState state;
+  MarkRun mark_run;
+  pcre2_set_callout(state.context.get(), TestFollowsBaseCharacter, &mark_run);
   return pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(prefix.data()), prefix.size(), 0,
                      PCRE2_ANCHORED | PCRE2_PARTIAL_HARD, state.data.get(), state.context.get()) != PCRE2_ERROR_NOMATCH;
 }
@@ -68,6 +93,7 @@ bool JavaRegex::MayMatchWithPrefix(std::string_view prefix) const {
 bool JavaRegex::Matcher::Find() {
   thread_local const SearchState state;
   if (next_offset_ > text_.size()) return false;
+  pcre2_set_callout(state.context.get(), TestFollowsBaseCharacter, &mark_run_);
   const int status = pcre2_match(regex_.code_.get(), reinterpret_cast<PCRE2_SPTR>(text_.data()), text_.size(),
                                  next_offset_, match_options_, state.data.get(), state.context.get());
   if (status == PCRE2_ERROR_NOMATCH) return false;

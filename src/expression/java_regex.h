@@ -16,6 +16,14 @@ std::string TranslateJavaRegex(std::string_view pattern);
 // A compiled regular expression with Java's syntax and semantics. Immutable, cheap to copy and thread-safe.
 class JavaRegex {
  public:
+  // The nonspacing marks at which `\b` was last tested, as byte offsets. Without it a long run would take quadratic
+  // time.
+  struct MarkRun {
+    size_t begin = std::string_view::npos;
+    size_t end = 0;
+    bool has_base = false;
+  };
+
   // Throws PlanError if `pattern` is invalid or not supported.
   explicit JavaRegex(std::string_view pattern);
 
@@ -47,6 +55,7 @@ class JavaRegex {
     uint32_t match_options_ = 0;
     size_t next_offset_ = 0;
     const size_t* offsets_ = nullptr;
+    MarkRun mark_run_;
   };
 
  private:

@@ -16,16 +16,11 @@ namespace {
 constexpr std::string_view kLineTerminators = R"(\n\r\x{85}\x{2028}\x{2029})";
 
 // Java also counts a nonspacing mark as a word character if only such marks separate it from a letter or digit of any
-// script. A lookbehind needs fixed lengths, so this looks as far as Unicode's stream-safe text can need.
+// script. A lookbehind needs fixed lengths, so JavaRegex tests that in the pattern's only callout.
 std::string FormatWordBoundary(bool is_negated) {
-  constexpr int kMaxMarkCount = 30;
-  constexpr std::string_view kBase = R"((?![\x{10000}-\x{10FFFF}])[\p{L}\p{Nd}])";
-  constexpr std::string_view kMark = R"([^\P{Mn}\x{10000}-\x{10FFFF}])";
-  std::string follows_base = fmt::format("(?<={}", kBase);
-  for (int count = 1; count <= kMaxMarkCount; ++count) follows_base += fmt::format("|{}{}{{{}}}", kBase, kMark, count);
-  follows_base += ')';
-  const std::string follows_word = fmt::format(R"((?<=\w)|(?<=\p{{Mn}}){})", follows_base);
-  const std::string precedes_word = fmt::format(R"(\w|(?=\p{{Mn}}){})", follows_base);
+  constexpr std::string_view kFollowsBase = "(?C1)";
+  const std::string follows_word = fmt::format(R"((?<=\w)|(?<=\p{{Mn}}){})", kFollowsBase);
+  const std::string precedes_word = fmt::format(R"(\w|(?=\p{{Mn}}){})", kFollowsBase);
   return fmt::format("(?(?={0})(?{2}{1})|(?{3}{1}))", follows_word, precedes_word, is_negated ? '=' : '!',
                      is_negated ? '!' : '=');
 }

@@ -190,7 +190,7 @@ bool AppendUnescapedJsonString(std::string_view token, std::string& output) {
       }
     }
     is_well_formed &= !U16_IS_SURROGATE(code_point);
-    AppendCodePoint(U16_IS_SURROGATE(code_point) ? 0xFFFD : code_point, output);
+    AppendCodePoint(code_point, output);
   }
   output += text;
   return is_well_formed;

@@ -38,7 +38,8 @@ struct JsonMember {
 // `container` is the text of a valid object or array.
 std::vector<JsonMember> ListJsonMembers(std::string_view container);
 
-// Appends the content of a valid JSON string, given with its quotes. Returns false if it has an unpaired surrogate.
+// Appends the content of a valid JSON string, given with its quotes. Returns false if it has an unpaired surrogate,
+// which is appended in WTF-8.
 bool AppendUnescapedJsonString(std::string_view token, std::string& output);
 
 }  // namespace lockstep

@@ -30,7 +30,7 @@ class BoundKernel final : public Kernel {
 };
 
 // Keeps all that a resolver may select a kernel by: the argument's type, its value if it is a literal, whether it is a
-// JSON constructor, and whether it repeats a floating-point first argument.
+// JSON constructor or the text of an exact number below a CAST, and whether it repeats a floating-point first argument.
 ExpressionPtr CreateParameter(const FunctionCall& call, int index) {
   const Expression& argument = *call.arguments[index];
   if (call.IsLiteral(index)) return call.arguments[index];
@@ -38,6 +38,8 @@ ExpressionPtr CreateParameter(const FunctionCall& call, int index) {
     return std::make_shared<Expression>(
         Expression{.kind = Expression::Kind::kCall, .type = argument.type, .function_name = argument.function_name});
   }
+  if (const Expression* number = call.name == "CAST" ? FindPrintedNumber(argument) : nullptr)
+    return MakeCast(MakeColumnReference(index, number->type), argument.type);
   const bool repeats_first =
       index == 1 && argument.type.IsFloatingPoint() && ToString(argument) == ToString(*call.arguments[0]);
   return MakeColumnReference(repeats_first ? 0 : index, argument.type, argument.is_serialized);

@@ -1,7 +1,10 @@
 #include "expression/utf8.h"
 
 #include <unicode/uchar.h>
+#include <unicode/utf16.h>
 #include <unicode/utf8.h>
+
+#include <utility>
 
 #include "common/error.h"
 
@@ -19,6 +22,27 @@ void AppendCodePoint(int32_t code_point, std::string& output) {
   size_t size = 0;
   U8_APPEND_UNSAFE(bytes, size, code_point);
   output.append(bytes, size);
+}
+
+void ApplyHalfPairRule(HalfPairRule rule, std::string& text) {
+  if (rule == HalfPairRule::kFail || text.find('\xED') == std::string::npos) return;
+  const std::string source = std::exchange(text, {});
+  const auto consume_code_point = [](std::string_view& rest) {
+    UChar32 code_point = 0;
+    const std::string_view bytes = ConsumeCodePoint(rest);
+    U8_GET_UNSAFE(bytes.data(), 0, code_point);  // NOLINT(bugprone-inc-dec-in-conditions)
+    return code_point;
+  };
+  for (std::string_view rest = source; !rest.empty();) {
+    UChar32 code_point = consume_code_point(rest);
+    if (std::string_view after_next = rest; U_IS_LEAD(code_point) && !rest.empty()) {
+      if (const UChar32 next = consume_code_point(after_next); U_IS_TRAIL(next)) {
+        code_point = U16_GET_SUPPLEMENTARY(code_point, next);
+        rest = after_next;
+      }
+    }
+    AppendCodePoint(rule == HalfPairRule::kErase && U_IS_SURROGATE(code_point) ? '?' : code_point, text);
+  }
 }
 
 void FailOnHalfSurrogatePair(std::string_view text) {
@@ -39,12 +63,17 @@ std::string ConvertDigitsToAscii(std::string_view text) {
   return result;
 }
 
-void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output) {
+void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, HalfPairRule rule, std::string& output) {
   for (int64_t unit = 0; unit < end && !text.empty();) {
     const std::string_view code_point = ConsumeCodePoint(text);
     const int64_t next_unit = unit + 1 + IsSupplementaryLeadByte(code_point.front());
-    if (next_unit > begin && (unit < begin || next_unit > end)) FailOnHalfSurrogatePair(code_point);
-    if (next_unit > begin) output += code_point;
+    if (next_unit > begin && (unit < begin || next_unit > end)) {
+      if (rule == HalfPairRule::kFail) FailOnHalfSurrogatePair(code_point);
+      const UChar32 character = DecodeCodePoint(code_point);
+      AppendCodePoint(unit < begin ? U16_TRAIL(character) : U16_LEAD(character), output);
+    } else if (next_unit > begin) {
+      output += code_point;
+    }
     unit = next_unit;
   }
 }

@@ -62,8 +62,18 @@ inline std::string_view ConsumeCodePoint(std::string_view& text) {
 // Returns the first code point of `text`, which is not empty, or U+FFFD if it is malformed.
 int32_t DecodeCodePoint(std::string_view text);
 
-// Requires a code point that is not a surrogate.
+// Encodes a surrogate in WTF-8.
 void AppendCodePoint(int32_t code_point, std::string& output);
+
+// What a function does with half of a surrogate pair in its result. The planner knows which one Flink's consumer sees.
+enum class HalfPairRule {
+  kFail,
+  kErase,  // It becomes '?', as in Java's UTF-8 encoder.
+  kKeep,   // In WTF-8.
+};
+
+// Applies kErase or kKeep to the surrogates in `text`, which is WTF-8. Adjacent halves become one character.
+void ApplyHalfPairRule(HalfPairRule rule, std::string& text);
 
 // Throws JobError. Flink outputs such a half as an escape or as '?', depending on the operators that follow.
 [[noreturn]] void FailOnHalfSurrogatePair(std::string_view text);
@@ -71,8 +81,9 @@ void AppendCodePoint(int32_t code_point, std::string& output);
 // Replaces each decimal digit of the Basic Multilingual Plane by its ASCII form, as Java's number parsers accept all.
 std::string ConvertDigitsToAscii(std::string_view text);
 
-// Appends the UTF-16 code units from `begin` up to `end`. Calls FailOnHalfSurrogatePair if that cuts a pair.
-void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output);
+// Appends the UTF-16 code units from `begin` up to `end`. If that cuts a pair, kFail calls
+// FailOnHalfSurrogatePair, and the other rules leave the half for ApplyHalfPairRule.
+void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, HalfPairRule rule, std::string& output);
 
 // String.compareTo. Returns a negative number, zero or a positive number.
 int CompareAsUtf16(std::string_view left, std::string_view right);

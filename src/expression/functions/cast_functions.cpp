@@ -102,7 +102,27 @@ ExpressionPtr BindParser(const FunctionCall& call, const DataType& type, const P
   return call.Bind(type, convert, can_fail);
 }
 
+// Flink removes the cast of an exact number to STRING below another CAST. Both remain here, because fingerprints have
+// them, and the outer one gives the direct cast's value where parsing would fail. Returns nullptr for any other call.
+ExpressionPtr BindFromNumberText(const FunctionCall& call, const DataType& type) {
+  if (call.name != "CAST" || FindPrintedNumber(*call.arguments[0]) == nullptr) return nullptr;
+  if (type.kind == TypeKind::kDecimal) {
+    const auto parse = [precision = type.precision, scale = type.scale](std::string_view text) {
+      return ParseDecimalText(text, precision, scale);
+    };
+    return call.Bind(type, parse, kCanFail);
+  }
+  if (!type.IsInteger()) return nullptr;
+  return VisitIntegerType(type.kind, [&]<typename Integer>() {
+    const auto parse = [](std::string_view text) -> int64_t {
+      return static_cast<Integer>(ParseDecimalText(text.substr(0, text.find('.')), kMaxDecimalPrecision, 0).value());
+    };
+    return call.Bind(type, parse, kCanFail);
+  });
+}
+
 ExpressionPtr BindFromString(const FunctionCall& call, const DataType& type) {
+  if (ExpressionPtr cast = BindFromNumberText(call, type)) return cast;
   const auto bind = [&](const auto& parse) { return BindParser(call, type, parse); };
   const int precision = type.precision;
   if (type.IsInteger()) {
@@ -250,6 +270,19 @@ ExpressionPtr BindFromNested(const FunctionCall& call, const DataType& type) {
 }
 
 }  // namespace
+
+const Expression* FindPrintedNumber(const Expression& expression) {
+  if (expression.function_name == "LEFT") {
+    const DeclaredLength length = expression.arguments[1]->constraints.length;  // Unbounded unless it is a cast.
+    const Expression* number = FindPrintedNumber(*expression.arguments[0]);
+    if (number == nullptr || length == DeclaredLength{}) return nullptr;
+    const DataType digits = ToDecimalType(number->type);
+    return length.max_length >= digits.precision + (digits.scale > 0 ? 3 : 1) ? number : nullptr;
+  }
+  const bool is_printed = expression.function_name == "CAST" && expression.type.kind == TypeKind::kString &&
+                          IsExactNumeric(expression.arguments[0]->type);
+  return is_printed ? expression.arguments[0].get() : nullptr;
+}
 
 ExpressionPtr BindCast(const FunctionCall& call, const DataType& type) {
   const DataType& source = call.GetType(0);

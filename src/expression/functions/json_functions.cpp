@@ -11,13 +11,14 @@ namespace {
 
 bool IsIntegerToken(std::string_view token) { return IsNumberToken(token) && token.find_first_of(".eE") == token.npos; }
 
-void AppendScalarToken(std::string_view token, std::string& output) {
+void AppendScalarToken(std::string_view token, HalfPairRule rule, std::string& output) {
   if (IsNumberToken(token)) {
     AppendNumberToken(token, output);
   } else if (token[0] != '"') {
     output += token;
   } else if (!AppendUnescapedJsonString(token, output)) {
-    FailOnHalfSurrogatePair(token);
+    if (rule == HalfPairRule::kFail) FailOnHalfSurrogatePair(token);
+    ApplyHalfPairRule(rule, output);
   }
 }
 
@@ -79,15 +80,15 @@ class JsonValueFunction {
 };
 
 // The kernels read only the first argument, since all others are constants.
-ExpressionPtr ResolveJsonValue(FunctionCall& call) {
+ExpressionPtr ResolveJsonValue(HalfPairRule rule, FunctionCall& call) {
   call.RequireCount(call.size() > 2 ? 6 : 2, 6);
   call.RequireFamily(0, TypeFamily::kString);
   DataType type = call.size() > 2 ? FindCommonType(call.GetType(3), call.GetType(5)) : DataType();
   if (type.kind == TypeKind::kNull) type.kind = TypeKind::kString;
   const JsonValueFunction function(call);
   if (type.kind == TypeKind::kString) {
-    const auto extract_text = [function](std::string_view document, std::string& output) {
-      if (const auto token = function.FindScalar(document)) return AppendScalarToken(*token, output), true;
+    const auto extract_text = [function, rule](std::string_view document, std::string& output) {
+      if (const auto token = function.FindScalar(document)) return AppendScalarToken(*token, rule, output), true;
       const Value& fallback = function.GetFallback(document);
       if (!fallback.IsNull()) output += fallback.Get<std::string>();
       return !fallback.IsNull();
@@ -136,7 +137,7 @@ ExpressionPtr ResolveJsonExists(FunctionCall& call) {
 }  // namespace
 
 void RegisterJsonFunctions(FunctionRegistry& registry) {
-  registry["JSON_VALUE"] = ResolveJsonValue;
+  RegisterVariants(registry, "JSON_VALUE", ResolveJsonValue);
   registry["JSON_QUERY"] = ResolveJsonQuery;
   registry["JSON_EXISTS"] = ResolveJsonExists;
 }

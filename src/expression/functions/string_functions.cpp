@@ -150,34 +150,41 @@ void Repeat(std::string_view text, int64_t count, std::string& output) {
 }
 
 template <bool IsLeft>
-bool Pad(std::string_view text, int64_t length, std::string_view padding, std::string& output) {
-  if (length < 0 || padding.empty()) return false;
-  RequireBoundedSize(length);
-  if (!IsLeft) AppendUtf16Range(text, 0, length, output);
-  const int64_t padding_length = CountUtf16Units(padding);
-  for (int64_t missing_count = length - CountUtf16Units(text); missing_count > 0; missing_count -= padding_length) {
-    AppendUtf16Range(padding, 0, missing_count, output);
-  }
-  if (IsLeft) AppendUtf16Range(text, 0, length, output);
-  return true;
+ExpressionPtr ResolvePad(HalfPairRule rule, FunctionCall& call) {
+  call.RequireArguments({kString, kInt, kString});
+  const auto pad = [rule](std::string_view text, int64_t length, std::string_view padding, std::string& output) {
+    if (length < 0 || padding.empty()) return false;
+    RequireBoundedSize(length);
+    if (!IsLeft) AppendUtf16Range(text, 0, length, rule, output);
+    const int64_t padding_length = CountUtf16Units(padding);
+    for (int64_t missing_count = length - CountUtf16Units(text); missing_count > 0; missing_count -= padding_length) {
+      AppendUtf16Range(padding, 0, missing_count, rule, output);
+    }
+    if (IsLeft) AppendUtf16Range(text, 0, length, rule, output);
+    ApplyHalfPairRule(rule, output);
+    return true;
+  };
+  return call.Bind(TypeKind::kString, pad, kCanFail);
 }
 
 // Flink drops the rest of the text unless at least two units of it remain, or if `length` is not positive.
-void Overlay(std::string_view text, std::string_view part, int64_t start, int64_t length, std::string& output) {
-  const int64_t text_length = CountUtf16Units(text);
-  if (start <= 0 || start > text_length) return void(output += text);
-  AppendUtf16Range(text, 0, start - 1, output);
-  output += part;
-  if (length > 0 && start + length <= text_length) AppendUtf16Range(text, start - 1 + length, text_length, output);
-}
-
-ExpressionPtr ResolveOverlay(FunctionCall& call) {
+ExpressionPtr ResolveOverlay(HalfPairRule rule, FunctionCall& call) {
   call.RequireArguments({kString, kString, kInteger, kInt}, 1);
-  if (call.size() == 4) return call.Bind(TypeKind::kString, Overlay, kCanFail);
+  const auto overlay = [rule](std::string_view text, std::string_view part, int64_t start, int64_t length,
+                              std::string& output) {
+    const int64_t text_length = CountUtf16Units(text);
+    if (start <= 0 || start > text_length) return void(output += text);
+    AppendUtf16Range(text, 0, start - 1, rule, output);
+    output += part;
+    if (length > 0 && start + length <= text_length)
+      AppendUtf16Range(text, start - 1 + length, text_length, rule, output);
+    ApplyHalfPairRule(rule, output);
+  };
+  if (call.size() == 4) return call.Bind(TypeKind::kString, overlay, kCanFail);
   return call.Bind(
       TypeKind::kString,
-      [](std::string_view text, std::string_view part, int64_t start, std::string& output) {
-        Overlay(text, part, start, CountUtf16Units(part), output);
+      [overlay](std::string_view text, std::string_view part, int64_t start, std::string& output) {
+        overlay(text, part, start, CountUtf16Units(part), output);
       },
       kCanFail);
 }
@@ -234,9 +241,9 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   registry["REVERSE"] = ResolveReverse;
   registry["REPLACE"] = ResolveReplace;
   registry["REPEAT"] = CreateResolver({kString, kInt}, TypeKind::kString, Repeat, kCanFail);
-  registry["LPAD"] = CreateResolver({kString, kInt, kString}, TypeKind::kString, Pad<true>, kCanFail);
-  registry["RPAD"] = CreateResolver({kString, kInt, kString}, TypeKind::kString, Pad<false>, kCanFail);
-  registry["OVERLAY"] = ResolveOverlay;
+  RegisterVariants(registry, "LPAD", ResolvePad<true>);
+  RegisterVariants(registry, "RPAD", ResolvePad<false>);
+  RegisterVariants(registry, "OVERLAY", ResolveOverlay);
   registry["$REQUIRE_NO_SURROGATE"] =
       CreateResolver({kString, kString}, TypeKind::kString, RequireNoSurrogate, kCanFail);
   registry["IS_ALPHA"] = CreateResolver({kString}, TypeKind::kBoolean, ConsistsOfClass<u_isalpha>);

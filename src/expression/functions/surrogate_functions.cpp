@@ -37,6 +37,16 @@ void Transcode(std::string& text, Encoding source, Encoding target) {
 void SubstituteSurrogates(std::string& text) { Transcode(text, kSurrogate, kSubstitute); }
 void RestoreSurrogates(std::string& text) { Transcode(text, kSubstitute, kSurrogate); }
 
+// For a result that is restored: a substitute in `text` itself, or a JSON escape for one, would become a surrogate.
+void SubstituteReversibly(std::string& text) {
+  if (FindEncoded(text, kSubstitute) != kNotFound || text.find("\\ue") != kNotFound || text.find("\\uE") != kNotFound) {
+    throw JobError(
+        "a record has both half of a surrogate pair and a private-use character; with CONCAT(text, '') for the string, "
+        "Flink takes that half for '?' too");
+  }
+  SubstituteSurrogates(text);
+}
+
 // Replaces surrogates and substitutes by '?'. As in Java's encoder, two halves that have become a pair remain.
 void EraseSurrogates(std::string& text) {
   SubstituteSurrogates(text);
@@ -66,14 +76,17 @@ void RequireStringOrNestedArgument(const FunctionCall& call) {
   if (call.GetType(0).kind != TypeKind::kString && !call.GetType(0).IsNested()) call.RefuseArgumentTypes();
 }
 
-template <void (*kConvertString)(std::string&)>
+template <void (*kConvertString)(std::string&), bool kConversionCanFail = false>
 ExpressionPtr ResolveConversion(FunctionCall& call) {
   RequireStringOrNestedArgument(call);
-  return call.Bind(call.GetType(0), [type = call.GetType(0)](const Value& value) {
-    Value result = value;
-    VisitStrings(result, type, kConvertString);
-    return result;
-  });
+  return call.Bind(
+      call.GetType(0),
+      [type = call.GetType(0)](const Value& value) {
+        Value result = value;
+        VisitStrings(result, type, kConvertString);
+        return result;
+      },
+      kConversionCanFail);
 }
 
 bool HasSurrogate(std::string_view text) { return FindEncoded(text, kSurrogate) != kNotFound; }
@@ -111,6 +124,7 @@ ExpressionPtr ResolveSurrogateTest(FunctionCall& call) {
 void RegisterSurrogateFunctions(FunctionRegistry& registry) {
   registry["$HAS_SURROGATE"] = ResolveSurrogateTest;
   registry["$SUBSTITUTE_SURROGATES"] = ResolveConversion<SubstituteSurrogates>;
+  registry["$SUBSTITUTE_REVERSIBLY"] = ResolveConversion<SubstituteReversibly, kCanFail>;
   registry["$RESTORE_SURROGATES"] = ResolveConversion<RestoreSurrogates>;
   registry["$ERASE_SURROGATES"] = ResolveConversion<EraseSurrogates>;
 }

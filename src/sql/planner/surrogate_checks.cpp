@@ -8,6 +8,7 @@
 #include "sql/planner/calc.h"
 #include "sql/planner/marked_columns.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/surrogate_uses.h"
 #include "sql/relation/predicate_simplification.h"
 
 // Before the first exchange, Flink's functions see an unpaired surrogate where Lockstep's see '?'. So for a record that
@@ -17,30 +18,8 @@ namespace lockstep {
 namespace {
 
 constexpr char kSubstitute[] = "$SUBSTITUTE_SURROGATES";
+constexpr char kSubstituteReversibly[] = "$SUBSTITUTE_REVERSIBLY";
 constexpr char kRestore[] = "$RESTORE_SURROGATES";
-
-bool IsVariableString(const ExpressionPtr& value) { return ContainsString(value->type) && !IsLiteral(*value); }
-
-// Whether Flink's function is known to read its arguments as UTF-8, in which it finds the '?' too.
-bool ReadsBytes(const Expression& call) {
-  static const std::set<std::string_view> kNames = {
-      "ARRAY",  "ARRAY_JOIN", "ASCII", "BTRIM",      "CONCAT",  "CONCAT_WS", "ENDSWITH",  "HEX",  "INSTR",     "LOCATE",
-      "LTRIM",  "MAP",        "MD5",   "POSITION",   "REVERSE", "RTRIM",     "SHA1",      "SHA2", "SHA224",    "SHA256",
-      "SHA384", "SHA512",     "SPLIT", "STARTSWITH", "SUBSTR",  "SUBSTRING", "TO_BASE64", "TRIM", "URL_ENCODE"};
-  const std::string& name = call.function_name;
-  if (name == "LIKE") {
-    const auto* pattern = std::get_if<std::string>(&call.arguments[1]->literal.data);
-    return pattern != nullptr && pattern->find('%') != std::string::npos && pattern->find('_') == std::string::npos;
-  }
-  if (IsComparison(call) || IsEquality(call)) {
-    return std::ranges::any_of(call.arguments, [](const ExpressionPtr& operand) {
-      return IsColumn(*operand) ? operand->is_serialized : ReadsBytes(*operand);
-    });
-  }
-  if (name == "ITEM") return call.arguments[0]->type.kind == TypeKind::kMap;
-  if (name == "LEFT") return call.arguments[1]->constraints.length == DeclaredLength{};  // Otherwise it is a cast.
-  return kNames.contains(name) || (name.ends_with("CAST") && call.type.kind == TypeKind::kBytes);
-}
 
 // Whether the output column `column` of `node` is the result of such a function, or an element of it.
 bool IsComputedFromBytes(const LogicalNode& node, int column) {
@@ -63,40 +42,6 @@ ExpressionPtr LabelByteColumns(const ExpressionPtr& value, const LogicalNode& in
   });
 }
 
-// False only if `call` is known to treat a surrogate of its arguments like a '?'.
-bool MayDistinguishSurrogate(const Expression& call) {
-  static const std::set<std::string_view> kIgnoresContent = {"$CAST_VARCHAR",
-                                                             "$ORDINALS",
-                                                             "$SKIP_NULL_ROWS",
-                                                             "$ENFORCE_NOT_NULL",
-                                                             "$FIT_LENGTHS",
-                                                             "$REQUIRE_NO_SURROGATE",
-                                                             "CARDINALITY",
-                                                             "CASE",
-                                                             "CAST",
-                                                             "CHARACTER_LENGTH",
-                                                             "CHAR_LENGTH",
-                                                             "COALESCE",
-                                                             "FIELD",
-                                                             "IFNULL",
-                                                             "IS NOT NULL",
-                                                             "IS NULL",
-                                                             "LOWER",
-                                                             "MAP_KEYS",
-                                                             "MAP_VALUES",
-                                                             "ROW",
-                                                             "TRY_CAST",
-                                                             "UPPER"};
-  // These depend only on the characters that their other arguments have.
-  static const std::set<std::string_view> kSearches = {"INITCAP", "IS_ALPHA",     "IS_DIGIT", "ITEM", "LIKE",
-                                                       "LPAD",    "OVERLAY",      "REPLACE",  "RPAD", "SPLIT_INDEX",
-                                                       "TO_DATE", "TO_TIMESTAMP", "TRANSLATE"};
-  const auto variable_count = std::ranges::count_if(call.arguments, IsVariableString);
-  if (variable_count == 0 || ReadsBytes(call) || kIgnoresContent.contains(call.function_name)) return false;
-  return (!IsEquality(call) && !kSearches.contains(call.function_name)) || variable_count > 1 ||
-         std::ranges::any_of(call.arguments, HasQuestionMark);
-}
-
 // Whether `call` has a regular expression that may tell a surrogate from both '?' and its substitute: one that names
 // the category of either, or ends a range at a character from U+D7FF to U+EFFF.
 bool MayDistinguishSubstitute(const Expression& call) {
@@ -115,8 +60,9 @@ bool ContainsMatch(const Expression& value, bool (*predicate)(const Expression& 
 
 // An expression with a substitute is the marked column of another check.
 bool NeedsCheck(const Expression& value) {
-  return ContainsMatch(value, MayDistinguishSurrogate) &&
-         !ContainsMatch(value, [](const Expression& call) { return call.function_name == kSubstitute; });
+  return ContainsMatch(value, MayDistinguishSurrogate) && !ContainsMatch(value, [](const Expression& call) {
+           return call.function_name == kSubstitute || call.function_name == kSubstituteReversibly;
+         });
 }
 
 ExpressionPtr EraseSurrogates(const ExpressionPtr& value) {
@@ -126,8 +72,8 @@ ExpressionPtr EraseSurrogates(const ExpressionPtr& value) {
 // Builds expressions over an input with marked columns. See ExpressionMarker.
 class Substitution {
  public:
-  Substitution(size_t column_count, std::vector<int>& marked_columns)
-      : column_count_(column_count), marked_columns_(marked_columns) {}
+  Substitution(size_t column_count, std::vector<int>& marked_columns, const char* substitute_name = kSubstitute)
+      : column_count_(column_count), marked_columns_(marked_columns), substitute_name_(substitute_name) {}
 
   // Returns `value` as computed from substitutes, or `value` itself if it reads no string.
   ExpressionPtr RewriteValue(const ExpressionPtr& value) {
@@ -135,7 +81,7 @@ class Substitution {
       const int index = FindOrAppendMarkedColumn(value->column_index, column_count_, marked_columns_);
       const ExpressionPtr column = MakeColumnReference(index, value->type);
       if (tested_columns_.insert(index).second) tests_.push_back(MakeCall("$HAS_SURROGATE", {column}));
-      return MakeCall(kSubstitute, {column});
+      return MakeCall(substitute_name_, {column});
     }
     auto copy = std::make_shared<Expression>(*value);
     for (ExpressionPtr& argument : copy->arguments) {
@@ -170,6 +116,7 @@ class Substitution {
  private:
   size_t column_count_;
   std::vector<int>& marked_columns_;
+  const char* substitute_name_;
   std::set<int> tested_columns_;
   Expressions tests_;
 };
@@ -301,9 +248,45 @@ LogicalNodePtr AddChecksBelow(const LogicalNodePtr& root, bool feeds_state, std:
   return node;
 }
 
+// Whether `call` may give another result for a substitute than Flink's does for the surrogate.
+bool MayMisreadSubstitute(const Expression& call) {
+  static const RE2 kPrivateUse(R"([\x{E000}-\x{E7FF}])");
+  static const std::set<std::string_view> kNames = {"JSON_EXISTS", "JSON_VALUE", "LIKE", "SIMILAR"};
+  if (const auto* text = std::get_if<std::string>(&call.literal.data)) return RE2::PartialMatch(*text, kPrivateUse);
+  if (call.function_name == "$CAST_VARCHAR" || (ContainsString(call.type) && call.type.IsNested())) return true;
+  return MayDistinguishSurrogate(call) && !kNames.contains(call.function_name) &&
+         !call.function_name.starts_with("REGEXP") && !IsEquality(call);
+}
+
+// In a query that is one Calc, replaces the checks of the expressions whose value from substitutes is Flink's by that
+// value. Below state or an UNNEST, the further columns would rename the state.
+LogicalNodePtr ComputeFromSubstitutes(const LogicalNodePtr& root, const TableDefinition& sink) {
+  if (!std::holds_alternative<CalcNode>(root->operation) || !root->inputs[0]->inputs.empty() ||
+      !ReadsJsonObjects(*root))
+    return root;
+  auto node = std::make_shared<LogicalNode>(*root);
+  auto& calc = std::get<CalcNode>(node->operation);
+  std::vector<int> marked_columns;
+  const auto substitute = [&](ExpressionPtr& value, bool keeps_surrogates) {
+    if (!NeedsCheck(*value) || ContainsMatch(*value, MayMisreadSubstitute)) return;
+    Substitution substitution(root->inputs[0]->schema.size(), marked_columns, kSubstituteReversibly);
+    const ExpressionPtr rewritten = substitution.RewriteValue(value);
+    if (rewritten == value) return;
+    const bool is_restored = keeps_surrogates && ContainsString(value->type);
+    value = substitution.SelectIfSurrogate(is_restored ? MakeCall(kRestore, {rewritten}) : EraseSurrogates(rewritten),
+                                           value);
+  };
+  if (calc.filter) substitute(calc.filter, /*keeps_surrogates=*/false);
+  for (size_t column = 0; ExpressionPtr & projection : calc.projections)
+    substitute(projection, column++ < sink.physical_columns.size() && UsesOnlyJson(sink));
+  node->inputs[0] = AppendMarkedColumns(root->inputs[0], marked_columns, MarkBySubstitution);
+  return node;
+}
+
 }  // namespace
 
-LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinition* sink) {
+LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& original_root, const TableDefinition* sink) {
+  const LogicalNodePtr root = sink != nullptr ? ComputeFromSubstitutes(original_root, *sink) : original_root;
   std::vector<CheckedValue> values;
   if (sink != nullptr && UsesOnlyJson(*sink) && ReadsJsonObjects(*root) && ComputesCheckedString(root)) {
     const Expressions columns = MakeReferences(*root);
@@ -311,7 +294,7 @@ LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinit
       if (ContainsString(column->type)) values.push_back({column, nullptr, Requirement::kSameText});
     }
   }
-  return AddChecksBelow(root, /*feeds_state=*/false, std::move(values));
+  return SelectHalfPairRules(AddChecksBelow(root, /*feeds_state=*/false, std::move(values)), sink);
 }
 
 }  // namespace lockstep

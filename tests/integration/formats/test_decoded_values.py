@@ -103,9 +103,9 @@ def test_a_comparison_of_an_unpaired_surrogate_matches_flink(query, expected_ids
     [
         "SELECT id FROM events WHERE title = '?' UNION ALL SELECT id FROM events WHERE id < 0",
         "SELECT id FROM events WHERE title > 'a'",
-        "SELECT id FROM events WHERE title LIKE '?'",
+        format_grouped_ids("title LIKE '?'"),
         format_grouped_ids("title <> '?'"),
-        "SELECT id FROM events WHERE REGEXP(title, '[?]')",
+        format_grouped_ids("REGEXP(title, '[?]')"),
         r"SELECT id FROM events WHERE REGEXP(title, '\p{Cs}')",
         "SELECT HASH_CODE(title) FROM events",
         "SELECT id FROM events WHERE CAST(title AS CHAR(1)) = '?'",

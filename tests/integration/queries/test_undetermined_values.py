@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 
 WINDOWED = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))"
@@ -115,18 +114,25 @@ QUERIES = {
         "placeholder",
     ),
     "cut_pair": (
-        "SELECT LPAD(word, 2, '*') FROM events",
+        "SELECT REPLACE(LPAD(word, 2, '*'), 'x', '') FROM events",
         {"word": "😀a"},
         ["😀"] * 2,
         {"word": "a😀"},
         "surrogate pair",
     ),
     "extracted_surrogate": (
-        "SELECT REGEXP_EXTRACT(word, 'a(.)', 1) FROM events",
+        "SELECT RIGHT(REGEXP_EXTRACT(word, 'a(.)', 1), 1) FROM events",
         {"word": "a?"},
         ["?", "?"],
         {"word": "a\ud83d"},
         "surrogate pair",
+    ),
+    "surrogate_beside_its_substitute": (
+        "SELECT REGEXP_REPLACE(word, 'a', '') FROM events",
+        {"word": "a\ue03d"},
+        ["\ue03d"] * 2,
+        {"word": "a\ue03d\ud83d"},
+        "private-use character",
     ),
 }
 
@@ -152,12 +158,3 @@ def test_fails_only_for_a_value_on_which_plans_disagree(tmp_path, name, command)
     rows = read_committed_rows(tmp_path / "ordinary" / "output")["results"]
     assert [value for row in rows for value in json.loads(row).values()] == expected_values
     assert message in run_query(tmp_path / "ambiguous", command, query, ambiguous_record, FAILED_STATUS).stderr
-
-
-@mark_known_bug(155)
-def test_a_stored_row_that_fails_a_check_of_the_planner_is_skipped(tmp_path):
-    query, _, _, record, message = QUERIES["key_average_below_aggregate"]
-    assert message in run_query(tmp_path, "run", query, record, FAILED_STATUS).stderr
-    sql = (tmp_path / "job.sql").read_text()
-    (tmp_path / "job.sql").write_text(f"SET 'lockstep.skip.failing-results' = 'true';{sql}")
-    run_lockstep(tmp_path, "run", "job.sql")
