@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
@@ -14,10 +15,14 @@ namespace lockstep {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
 
-bool IsWordCharacter(char character) {
-  return absl::ascii_isalnum(character) || character == '_' || character == '$' || !absl::ascii_isascii(character);
+// Beside Unicode's identifier characters, Flink takes some whole blocks for letters.
+bool IsWordCharacter(UChar32 code_point) {
+  if (u_isUWhiteSpace(code_point) != 0 || u_hasBinaryProperty(code_point, UCHAR_DEFAULT_IGNORABLE_CODE_POINT) != 0)
+    return false;
+  const auto is_between = [&](UChar32 first, UChar32 last) { return code_point >= first && code_point <= last; };
+  return code_point == '$' || u_hasBinaryProperty(code_point, UCHAR_XID_CONTINUE) != 0 || is_between(0x100, 0x1fff) ||
+         is_between(0x3040, 0x318f) || is_between(0x3300, 0x337f);
 }
 
 // Decodes the \XXXX escapes of a U&'...' literal, which are UTF-16 code units.
@@ -70,15 +75,22 @@ class Lexer {
  private:
   char Peek(size_t offset = 0) const { return offset < rest_.size() ? rest_[offset] : '\0'; }
 
-  // Consumes one code point.
-  void Advance() {
+  // Returns 0 at the end, and a negative number for invalid UTF-8.
+  UChar32 PeekCodePoint() const {
     size_t size = 0;
     UChar32 code_point = 0;
+    if (rest_.empty()) return code_point;
     U8_NEXT(rest_, size, rest_.size(), code_point);  // NOLINT(bugprone-inc-dec-in-conditions): inside ICU's macro.
+    return code_point;
+  }
+
+  // Consumes one code point.
+  void Advance() {
+    const UChar32 code_point = PeekCodePoint();
     if (code_point <= 0) throw PlanError(location_, "the SQL text is not valid UTF-8 text; save the file as UTF-8");
     location_ =
         code_point == '\n' ? SqlLocation{location_.line + 1, 1} : SqlLocation{location_.line, location_.column + 1};
-    rest_.remove_prefix(size);
+    rest_.remove_prefix(U8_LENGTH(code_point));
   }
 
   bool Accept(std::string_view prefix) {
@@ -90,7 +102,7 @@ class Lexer {
   void SkipSpaceAndComments() {
     while (!rest_.empty()) {
       const SqlLocation start = location_;
-      if (absl::ascii_isspace(Peek()) || rest_.starts_with(kNoBreakSpace)) {
+      if (u_isUWhiteSpace(PeekCodePoint()) != 0) {
         Advance();
       } else if (Accept("--") || Accept("//")) {
         while (!rest_.empty() && Peek() != '\n' && Peek() != '\r') Advance();
@@ -121,9 +133,9 @@ class Lexer {
     } else if (absl::ascii_isdigit(Peek()) || (Peek() == '.' && absl::ascii_isdigit(Peek(1)))) {
       token.kind = TokenKind::kNumber;
       SkipNumber();
-    } else if (IsWordCharacter(Peek())) {
+    } else if (IsWordCharacter(PeekCodePoint())) {
       token.kind = TokenKind::kWord;
-      while (IsWordCharacter(Peek()) && !rest_.starts_with(kNoBreakSpace)) Advance();
+      while (IsWordCharacter(PeekCodePoint())) Advance();
     } else {
       token.kind = TokenKind::kSymbol;
       SkipSymbol();
@@ -172,6 +184,12 @@ class Lexer {
   void SkipSymbol() {
     if (Peek() == '"') {
       throw PlanError(location_, "Flink SQL has no double quotes; write 'text' for a string and `name` for a name");
+    }
+    if (const UChar32 code_point = PeekCodePoint(); code_point > 0x7f) {
+      throw PlanError(location_,
+                      "the character U+{:04X} is invisible or no letter, so it is valid only in a string or in a name "
+                      "in backquotes; remove it, or replace it by its ASCII form",
+                      code_point);
     }
     if (Accept("/*+")) {
       is_in_hint_ = true;

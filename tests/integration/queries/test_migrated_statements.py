@@ -3,9 +3,7 @@
 import pytest
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_event_job, write_partitions
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
-from refusable_jobs import run_unless_refused
 
 
 def write_derived_table_job(directory, sink, statements):
@@ -86,9 +84,19 @@ def test_a_job_with_a_checkpoint_ignores_a_savepoint_of_flink(tmp_path):
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
 
 
-@mark_known_bug(559)
-def test_a_unicode_space_is_no_part_of_a_column_name(tmp_path):
-    """Flink refuses the file."""
-    write_partitions(tmp_path / "input", [['{"id":1}']])
-    write_job(tmp_path, FILE_SOURCE, source_columns="\u3000id INT")
-    assert not run_unless_refused(tmp_path) or read_file_rows(tmp_path) == [{"id": 1}]
+@pytest.mark.parametrize("space", ["\u3000", "\u2003", "\u202f", "\u2028"])
+def test_a_unicode_space_is_no_part_of_a_column_name(tmp_path, space):
+    write_partitions(tmp_path / "input", [['{"id":1,"größe":2,"価格":3}']])
+    columns = f"{space}id{space}INT, größe{space} INT, 価格 INT"
+    write_job(tmp_path, FILE_SOURCE, source_columns=columns, sink_columns=columns)
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_file_rows(tmp_path) == [{"id": 1, "größe": 2, "価格": 3}]
+
+
+@pytest.mark.parametrize("character", ["\u200b", "\ufeff", "\u00ad", "\u3164", "\uff0c", "\u201c"])
+def test_another_character_in_a_name_is_refused_with_its_code_point(tmp_path, character):
+    write_job(tmp_path, FILE_SOURCE, source_columns=f"id{character} INT")
+    result = run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS)
+    assert f"the character U+{ord(character):04X}" in result.stderr
+    write_job(tmp_path, FILE_SOURCE, source_columns=f"`id{character}` INT")
+    run_lockstep(tmp_path, "explain", "job.sql")
