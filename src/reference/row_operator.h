@@ -67,4 +67,7 @@ class RowOperator {
 // Accepts every node except a scan. The operator keeps `node` alive.
 std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node);
 
+// The same, except that a GROUP BY omits each unchanged row, as in Flink. A job may publish such a row again.
+std::unique_ptr<RowOperator> CreateChangelogRowOperator(const LogicalNodePtr& node);
+
 }  // namespace lockstep

@@ -51,6 +51,7 @@ class PerKeyOperator : public StatefulOperator {
     return states_[key];
   }
 
+  bool HasState(const Row& key) const { return states_.contains(key); }
   bool HasTtl() const { return ttl_ms_ != 0; }
 
   // The id of a part is its key, or starts with that.
@@ -88,8 +89,11 @@ bool IsEqualInJava(const Value& left, const Value& right) {
 
 class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulators, DecodeAccumulators> {
  public:
-  explicit GroupAggregate(const LogicalNodePtr& node)
-      : PerKeyOperator(node), aggregate_(std::get<GroupAggregateNode>(node->operation)), aggregator_(*node) {}
+  GroupAggregate(const LogicalNodePtr& node, bool repeats_rows)
+      : PerKeyOperator(node),
+        aggregate_(std::get<GroupAggregateNode>(node->operation)),
+        aggregator_(*node),
+        repeats_rows_(repeats_rows) {}
 
   // An element of `omitting_keys_` has a DOUBLE value.
   void ExportState(const StateConsumer& consume) const override {
@@ -105,16 +109,18 @@ class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulat
  private:
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
     Row result = SelectColumns(row, aggregate_.key_columns);
+    const bool may_omit_row = !HasTtl() && HasState(result);
     Accumulators& accumulators = FindOrCreateState(result);
     RenewStamp(result);
-    Row old_values;  // Empty for a new group.
-    if (!HasTtl()) aggregator_.AppendResults(accumulators, old_values);
+    Row old_values;
+    if (may_omit_row) aggregator_.AppendResults(accumulators, old_values);
     HasTtl() ? FoldWithTtl(result, row, accumulators) : aggregator_.Fold(row, accumulators);
     Row values;
     aggregator_.AppendResults(accumulators, values);
-    // Flink omits every unchanged row. That shows only from a change of a zero's sign until the next emitted row.
-    const bool is_omitted = std::ranges::equal(old_values, values, IsEqualInJava) &&
-                            (CompareKeys(old_values, values) != 0 || omitting_keys_.contains(result));
+    // Flink omits every unchanged row. In a table, that shows only from a change of a zero's sign until the next
+    // emitted row.
+    const bool is_omitted = may_omit_row && std::ranges::equal(old_values, values, IsEqualInJava) &&
+                            (!repeats_rows_ || CompareKeys(old_values, values) != 0 || omitting_keys_.contains(result));
     if (is_omitted) return void(omitting_keys_.insert(std::move(result)));
     omitting_keys_.erase(result);
     std::ranges::move(values, std::back_inserter(result));
@@ -145,6 +151,7 @@ class GroupAggregate final : public PerKeyOperator<Accumulators, EncodeAccumulat
 
   const GroupAggregateNode& aggregate_;
   Aggregator aggregator_;
+  const bool repeats_rows_;
   std::set<Row, KeyLess> omitting_keys_;
 };
 
@@ -180,7 +187,12 @@ class TopN final : public PerKeyOperator<std::vector<Row>, EncodeRows, DecodeRow
 }  // namespace
 
 std::unique_ptr<RowOperator> CreateGroupAggregateRowOperator(const LogicalNodePtr& node) {
-  return std::make_unique<GroupAggregate>(node);
+  return std::make_unique<GroupAggregate>(node, /*repeats_rows=*/true);
+}
+
+std::unique_ptr<RowOperator> CreateChangelogRowOperator(const LogicalNodePtr& node) {
+  if (!std::holds_alternative<GroupAggregateNode>(node->operation)) return CreateRowOperator(node);
+  return std::make_unique<GroupAggregate>(node, /*repeats_rows=*/false);
 }
 
 std::unique_ptr<RowOperator> CreateTopNRowOperator(const LogicalNodePtr& node) { return std::make_unique<TopN>(node); }

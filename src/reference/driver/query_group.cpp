@@ -48,7 +48,10 @@ class QueryRunner final : public RowCollector {
         skips_failing_results_(job.options.skips_failing_results || SkipsFailingResults(job.plan)),
         options_(job.options),
         consume_(job.consume),
-        tree_(job.plan.queries[query_index].root),
+        tree_(job.plan.queries[query_index].root, nullptr,
+              job.options.merges_updates && !job.plan.queries[query_index].NeedsOrderedPublication()
+                  ? CreateChangelogRowOperator
+                  : CreateRowOperator),
         encoder_(job.connectors.sinks.at(job.plan.queries[query_index].sink->table_index)->CreateEncoder()) {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
     for (const LogicalNodePtr& leaf : tree_.leaves())

@@ -42,6 +42,7 @@ struct ReferenceOptions {
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
   // An updating query whose sink has a key outputs only the last row of each key, when its input has ended.
+  // Without a key, it omits the rows that change nothing.
   bool merges_updates = false;
   bool skips_failing_results = false;          // Even if the plan lacks the setting (types/failing_results.h).
   std::map<int, int64_t> complete_watermarks;  // By query index, for `is_complete_row`.

@@ -8,7 +8,6 @@ import subprocess
 
 import pytest
 from kafka_jobs import create_topic, format_options, get_table_options, make_messages
-from known_bugs import mark_known_bug
 from lockstep_command import BINARY, REFUSED_STATUS, run_lockstep
 
 NUMBERS = """CREATE TABLE numbers (id INT, t TIMESTAMP(3), WATERMARK FOR t AS t) WITH ('connector' = 'datagen',
@@ -132,6 +131,9 @@ def test_refusal_names_its_cause(tmp_path, sql, arguments, expected_message):
     assert expected_message in run_sql(tmp_path, NUMBERS + sql, *arguments, expected_status=REFUSED_STATUS).stderr
 
 
-@mark_known_bug(555)
 def test_select_distinct_prints_each_value_once(tmp_path):
     assert sorted(select_values(tmp_path, NUMBERS + "SELECT DISTINCT MOD(id, 2) FROM numbers")) == [0, 1]
+
+
+def test_an_aggregate_prints_only_its_changes(tmp_path):
+    assert select_values(tmp_path, NUMBERS + "SELECT MAX(MOD(id, 3)) FROM numbers") == [1, 2]
