@@ -6,8 +6,9 @@
 #include "checkpoint/stored_plan.h"
 #include "connectors/sink_reader.h"
 #include "job_change/table_ids.h"
-#include "migration/earlier_aggregate_forms.h"
+#include "migration/earlier_plans.h"
 #include "migration/job_conversion.h"
+#include "sql/refusals/refusal_rules.h"
 
 namespace lockstep {
 namespace {
@@ -47,6 +48,7 @@ void KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
     if (ListScannedTables(*kept_query.root) != ListScannedTables(*query.root)) continue;
     kept_query.location = query.location;
     kept_query.refusals = std::move(query.refusals);
+    std::ranges::move(FindReplacedOperators(kept_query, query), std::back_inserter(kept_query.refusals));
     query = std::move(kept_query);
   }
 }
@@ -70,7 +72,7 @@ PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Ma
       AssignTableIds(submitted, ComputePlanIdentity(submitted_plan), stored_plan, identity, has_other_destination);
   LogicalPlan plan = AssignTables(submitted, assignments);
   KeepUnchangedPlans(stored_plan, plan);
-  if (PrecedesThirdRelease(saved.spec())) RestoreEarlierAggregateForms(identity, plan);
+  RestoreEarlierPlans(saved.spec(), identity, plan);
   JobConnectors connectors = assignments == ListTableAssignments(submitted)
                                  ? submitted_plan.connectors
                                  : ContinueConnectors(submitted_plan, plan, working_directory);

@@ -61,7 +61,7 @@ void InsertCheckTexts(const CheckTexts& texts, LogicalNodePtr& node) {
 }  // namespace
 
 Version1Plan CompileVersion1Plan(const LogicalPlan& plan, bool reduces_constants) {
-  CompileOptions options;
+  CompileOptions options{.skipped_passes = {"FoldBoundConditions"}};
   if (!reduces_constants) options.skipped_passes.insert("ReduceConstants");
   const auto compile_plan = [&] { return AssignTables(CompileJob(plan.sql, options), ListTableAssignments(plan)); };
   const CheckTexts texts = ListCheckTexts(reduces_constants);

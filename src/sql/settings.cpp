@@ -11,6 +11,7 @@
 #include "plan/node_kinds.h"
 #include "plan/option_class.h"
 #include "plan/option_reader.h"
+#include "plan/order_sensitivity.h"
 #include "plan/state_ttl.h"
 #include "plan/updating_results.h"
 #include "plan/upgrade_settings.h"
@@ -26,6 +27,7 @@ constexpr const char* kNotNullKey = "table.exec.sink.not-null-enforcer";
 constexpr const char* kStateRetentionKey = "table.exec.state.ttl";
 constexpr const char* kIdleTimeoutKey = "table.exec.source.idle-timeout";
 constexpr const char* kTickIntervalKey = "pipeline.auto-watermark-interval";
+constexpr const char* kPhaseStrategyKey = "table.optimizer.agg-phase-strategy";
 constexpr const char* kStepOffsetsKey = "lockstep.step-offsets";
 constexpr const char* kSkippedHourKey = "lockstep.legacy-hop.allow-skipped-hour";
 constexpr const char* kWindowEndAfterKey = "lockstep.window-end.after";
@@ -122,6 +124,20 @@ bool DependsOnMiniBatch(const LogicalNode& node, bool has_all_watermarks) {
   return (!ignores_watermarks && !has_all_watermarks) ||
          std::ranges::any_of(
              node.inputs, [&](const LogicalNodePtr& input) { return DependsOnMiniBatch(*input, has_all_watermarks); });
+}
+
+// Flink splits the aggregate of a TUMBLE, HOP or CUMULATE table function into two phases if it can merge every call.
+bool DependsOnPhaseCount(const LogicalNode& node) {
+  if (std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return DependsOnPhaseCount(*input); }))
+    return true;
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  if (aggregate == nullptr || aggregate->window.spec.is_legacy || aggregate->window.spec.kind == WindowKind::kSession)
+    return false;
+  const auto lacks_merge = [](const AggregateCall& call) {
+    return call.function == AggregateFunction::kFirstValue || call.function == AggregateFunction::kLastValue;
+  };
+  return std::ranges::none_of(aggregate->aggregates, lacks_merge) &&
+         !DescribeCallsOrderSensitivity(aggregate->aggregates, node.inputs.front()->schema).empty();
 }
 
 void AddIdleTimeoutRefusals(const OptionMap& settings, const LogicalNode& node, std::vector<Refusal>& refusals) {
@@ -268,6 +284,12 @@ std::vector<Refusal> FindSettingRefusals(const OptionMap& settings, const Logica
   };
   if (DependsOnMiniBatch(root, /*has_all_watermarks=*/false))
     refuse_value("table.exec.mini-batch.enabled", "true", "drops other late rows and deduplicates in another order");
+  if (absl::EqualsIgnoreCase(GetSetting(settings, kPhaseStrategyKey), "TWO_PHASE") && DependsOnPhaseCount(root)) {
+    refusals.push_back({settings.at(kPhaseStrategyKey).location,
+                        fmt::format("with '{}' = 'TWO_PHASE', Flink merges partial results, which changes the query's "
+                                    "order-sensitive aggregates; set it to 'ONE_PHASE'",
+                                    kPhaseStrategyKey)});
+  }
   for (const char* key : {"pipeline.operator-chaining.enabled", "pipeline.operator-chaining"})
     refuse_value(key, "false", "serializes every row, which truncates timestamps and changes the order of strings");
   refuse_value("table.optimizer.sql2rel.project-merge.enabled", "true", "rounds other literals");

@@ -47,6 +47,94 @@ TEST(RefusalRules, SampleVarianceOfNotNullDecimal) {
        "SELECT MAX(id) FROM daily WHERE s ^IS NOT NULL GROUP BY TUMBLE(wt, INTERVAL '7' DAY)"});
 }
 
+TEST(RefusalRules, JoinWithTtlNeedsACertainUseOfEachColumn) {
+  const auto format_join = [](std::string_view output, std::string_view condition, bool is_refused = false) {
+    return fmt::format(
+        "SELECT /*+ STATE_TTL('a' = '1 h', 'b' = '1 h') */ a.id, {} AS v FROM bids a {}JOIN asks b ON a.id = b.id AND "
+        "{}",
+        output, is_refused ? "^" : "", condition);
+  };
+  std::string long_case = "CASE";
+  for (int index = 0; index < 40; ++index) long_case += fmt::format(" WHEN b.tag LIKE 'p{}%' THEN {}", index, index);
+  ExpectVerdicts(
+      "may simplify",
+      {format_join("a.qty * b.score", "a.tag <> b.tag"), format_join("COALESCE(a.tag, b.tag, 'none')", "TRUE"),
+       format_join("CASE WHEN a.qty < 10 THEN a.tag WHEN a.qty < 100 THEN b.tag ELSE 'high' END", "a.qty > 5"),
+       format_join(long_case + " ELSE a.qty END", "REGEXP(b.tag, 'p.') AND MOD(a.qty, 123) = 0"),
+       format_join("JSON_VALUE(a.tag, '$.name') = UPPER(b.tag)", "a.qty BETWEEN b.qty - 1 AND b.qty + 1"),
+       format_join("IF(a.score > 0, a.qty, b.qty)", "(a.tag = 'x' OR b.tag = 'y') AND a.qty > b.id"),
+       format_join("a.tag", "((a.tag = 'x' AND b.qty = 1) OR (a.tag = 'y' AND b.qty = 2))"),
+       format_join("CASE WHEN a.qty > 0 THEN a.id ELSE a.id END", "TRUE", true),
+       format_join("CASE WHEN a.qty > 3 THEN a.qty ELSE b.qty END", "a.qty > 5", true),
+       format_join("COALESCE(a.id, b.qty)", "TRUE", true), format_join("ARRAY[a.qty, b.qty][1]", "TRUE", true),
+       format_join("b.qty", "((a.qty > 0 AND a.id > b.qty) OR (a.qty > 0 AND b.qty = 1))", true)});
+  ExpectVerdicts("only constant columns",
+                 {format_join("b.qty", "a.id = 1", true), format_join("a.qty + b.qty", "a.id = 1")});
+}
+
+TEST(RefusalRules, UnusedRowNumber) {
+  const std::string view = "(SELECT *, ^ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS r FROM bids)";
+  std::string accepted_view = view;
+  std::erase(accepted_view, '^');
+  ExpectVerdicts("no output depends on this ROW_NUMBER",
+                 {"SELECT id FROM " + accepted_view, "SELECT id, r + 1 FROM " + accepted_view + " WHERE qty > 1",
+                  "SELECT id FROM (SELECT id, qty FROM " + accepted_view + ") WHERE qty > 1",
+                  "SELECT COUNT(*) FROM " + accepted_view + " GROUP BY TUMBLE(ts, INTERVAL '1' DAY)",
+                  "SELECT id FROM " + view + " WHERE qty > 1", "SELECT id, r IS NULL FROM " + view,
+                  "SELECT a.id FROM " + view + " a JOIN asks b ON a.id = b.id",
+                  "SELECT id FROM (SELECT id, r FROM " + view + " UNION ALL SELECT id, id FROM asks)"});
+  ExpectVerdicts(
+      "no output depends on this aggregate with OVER",
+      {"SELECT id FROM (SELECT id, COUNT(*) OVER (ORDER BY ts) AS n FROM bids)",
+       "SELECT n IS NULL FROM (SELECT ^COUNT(*) OVER (ORDER BY ts) AS n FROM bids)",
+       "SELECT id FROM (SELECT id, ^COUNT(*) OVER (ORDER BY ts) AS n FROM bids UNION ALL SELECT id, id FROM asks)"});
+}
+
+TEST(RefusalRules, UnusedOuterJoin) {
+  const auto format_join = [](std::string_view outputs, std::string_view join, std::string_view keys,
+                              std::string_view rest = "") {
+    return fmt::format(
+        "SELECT {} FROM tumbled a {} (SELECT {}, window_start AS s, window_end AS e, COUNT(*) AS n FROM tumbled_asks "
+        "GROUP BY {}, "
+        "window_start, window_end) b ON a.id = b.id AND a.window_start = s AND a.window_end = e {}",
+        outputs, join, keys, keys, rest);
+  };
+  const std::string grouping = "GROUP BY a.window_start, a.window_end";
+  ExpectVerdicts(
+      "no output depends on the right input",
+      {format_join("a.id, n", "LEFT JOIN", "id"), format_join("a.id", "LEFT JOIN", "id", "WHERE n IS NULL"),
+       format_join("a.id", "LEFT JOIN", "id, tag"), format_join("a.id", "JOIN", "id"),
+       format_join("COUNT(a.qty)", "LEFT JOIN", "id, tag", grouping),
+       format_join("a.id", "^LEFT JOIN", "id", "AND n > a.qty"), format_join("n > 1 OR TRUE", "^LEFT JOIN", "id"),
+       format_join("COUNT(DISTINCT a.qty)", "^LEFT JOIN", "id, tag", grouping)});
+}
+
+TEST(RefusalRules, ImplicitTimeAttribute) {
+  const auto format_join = [](std::string_view time, std::string_view join, std::string_view condition) {
+    return fmt::format("SELECT a.id FROM (SELECT id, {} AS t FROM bids WINDOW w AS (ORDER BY ts)) a {} asks b ON {}",
+                       time, join, condition);
+  };
+  const std::string interval = "b.ts BETWEEN t AND t + INTERVAL '1' HOUR";
+  ExpectVerdicts(
+      "CAST the result of that function",
+      {format_join("LAG(ts) OVER w", "JOIN", "b.ts > t"),
+       format_join("CAST(MIN(ts) OVER w AS TIMESTAMP(3))", "JOIN", interval),
+       format_join("CAST(LAG(ts, 1, ts) OVER w AS TIMESTAMP(3))", "JOIN", interval),
+       format_join("COALESCE(LAG(ts) OVER w, ts)", "JOIN", interval),
+       format_join("LAG(ts, 1, ts) OVER w", "^JOIN", interval), format_join("MAX(ts) OVER w", "^JOIN", "b.ts = t"),
+       format_join("LAG(ts, 1, TIMESTAMP '2020-01-01 00:00:00') OVER w", "^JOIN", interval),
+       format_join("FIRST_VALUE(ts) OVER w", "^JOIN", interval)});
+}
+
+TEST(RefusalRules, RemovableConditionOnWindowBound) {
+  const std::string grouping = " GROUP BY id, window_start, window_end";
+  ExpectVerdicts(
+      "may make no difference",
+      {"SELECT LISTAGG(tag) FROM hopped WHERE HOUR(window_start) = 9 OR qty > 1" + grouping,
+       "SELECT COUNT(*) FROM hopped WHERE qty > 1 OR (qty > 1 AND window_end > ts)" + grouping,
+       "SELECT LISTAGG(tag) FROM hopped WHERE qty > 1 OR (qty > 1 AND window_end > ts) ^" + grouping.substr(1)});
+}
+
 TEST(RefusalRules, CandidateBeyondDecimalPrecision) {
   ExpectVerdicts("the candidate 100 exceeds its operand's type DECIMAL(4, 2)",
                  {"SELECT id FROM prices WHERE rate IN (10, 100, 200)",

@@ -39,7 +39,12 @@ REASONS = {
     "NOT NULL DECIMAL that can overflow": "overflow in a join condition",
     "condition on a window bound is constant": "constant test of a window bound in an aggregate",
     "sessions with the same end": "join or ranking of sessions with equal ends",
-    "decides which columns a join": "constant in the condition of a join with a TTL",
+    "renew each other": "uncertain columns of a join with a TTL",
+    "decides whether its operator runs": "call with OVER on which no output depends",
+    "may remove the join": "outer join on whose padded input no output depends",
+    "for unique and removes it": "aggregation by a key that Flink takes for unique",
+    "for an event time, and so runs": "column that is a time attribute only in Flink",
+    "may make no difference": "removable condition on a window bound",
 }
 
 

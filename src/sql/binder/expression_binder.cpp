@@ -144,6 +144,8 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
     result->constraints = std::move(constraints);
     result->original_literal = nullptr;
     result->call_location = syntax.location;
+    if (name == "IFNULL" && arguments[0]->is_not_null && !IsLiteral(*arguments[1]))
+      result->omitted_fallback = MakeLiteral({}, result->type);
     if (const UndeclaredNull::Cause cause = FindUndeclaredNullCause(name, arguments);
         cause != UndeclaredNull::Cause::kNone && result->literal.IsNull()) {
       result->undeclared_null = {.cause = cause, .location = syntax.location};

@@ -233,7 +233,7 @@ QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, const Opti
   SyntaxTable right_table = *join.right;
   const SyntaxExpressionPtr as_of = std::exchange(right_table.as_of_time, nullptr);
   const ExpressionPtr as_of_time = as_of ? ExpressionBinder(left.scope, catalog_.time_zone()).Bind(*as_of) : nullptr;
-  BoundFrom right = BindFrom(right_table);
+  BoundFrom right = BindFrom(right_table, ttl_hint);
   // The names must refer to the join's own columns, where a padded side is nullable.
   const RelationPtr product = MakeRelation(JoinRelation{.type = join.type}, {left.relation, right.relation}, location);
   const Expressions references = MakeIdentityProjection(*product).expressions;

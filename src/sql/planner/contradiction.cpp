@@ -113,7 +113,19 @@ ExpressionPtr ExpressOverOutputs(const ExpressionPtr& expression, const std::map
   return std::make_shared<Expression>(std::move(call));
 }
 
-// Returns what `conjuncts` and the constants among `outputs` say about these outputs.
+bool FindContradiction(const Expressions& conjuncts, bool needs_negation) {
+  if (std::ranges::any_of(conjuncts, IsNeverTrue) || std::ranges::any_of(conjuncts, IsDistinctFromItself)) return true;
+  const std::span<const ExpressionPtr> checked(conjuncts.data(), std::min(conjuncts.size(), kMaxConjunctCount));
+  return std::ranges::any_of(checked, [&](const ExpressionPtr& first) {
+    return std::ranges::any_of(checked, [&](const ExpressionPtr& second) {
+      return first != second &&
+             (ExcludesAllValues(*first, second) || AreDisjointComparisons(*first, *second, needs_negation));
+    });
+  });
+}
+
+}  // namespace
+
 Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& outputs) {
   ExpressionSet known;
   for (const ExpressionPtr& conjunct : conjuncts) known.FindOrAdd(conjunct);
@@ -137,19 +149,6 @@ Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& ou
   }
   return result;
 }
-
-bool FindContradiction(const Expressions& conjuncts, bool needs_negation) {
-  if (std::ranges::any_of(conjuncts, IsNeverTrue) || std::ranges::any_of(conjuncts, IsDistinctFromItself)) return true;
-  const std::span<const ExpressionPtr> checked(conjuncts.data(), std::min(conjuncts.size(), kMaxConjunctCount));
-  return std::ranges::any_of(checked, [&](const ExpressionPtr& first) {
-    return std::ranges::any_of(checked, [&](const ExpressionPtr& second) {
-      return first != second &&
-             (ExcludesAllValues(*first, second) || AreDisjointComparisons(*first, *second, needs_negation));
-    });
-  });
-}
-
-}  // namespace
 
 Expressions CollectKnownConjuncts(const Relation& relation) {
   if (relation.inputs.size() != 1 || std::holds_alternative<UnnestRelation>(relation.operation)) return {};

@@ -7,6 +7,9 @@ namespace lockstep {
 // Whether the constants or equal operands in `condition` show that it is FALSE or NULL.
 bool IsNeverTrue(const ExpressionPtr& condition);
 
+// Returns what `conjuncts` and the constants among `outputs` say about these outputs.
+Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& outputs);
+
 // Returns conditions that hold for every row of `relation`, from its filters and constant columns.
 Expressions CollectKnownConjuncts(const Relation& relation);
 

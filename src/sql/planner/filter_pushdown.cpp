@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/planner/bound_conditions.h"
 #include "sql/planner/branch_casts.h"
 #include "sql/planner/contradiction.h"
 #include "sql/planner/join_filters.h"
@@ -9,6 +10,7 @@
 #include "sql/planner/selectivity.h"
 #include "sql/planner/stream.h"
 #include "sql/relation/condition_normalization.h"
+#include "sql/relation/dependence_prover.h"
 #include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -36,18 +38,76 @@ const ProjectRelation* FindMergeableProjection(const Relation& relation) {
   return project != nullptr && project->event_time_column < 0 ? project : nullptr;
 }
 
-// Whether `column` is still a column after Flink has merged the projections at the top of `relation`.
-bool IsForwarded(const Relation& relation, int column) {
+// Returns the column below the projections at the top of `relation` that `column` forwards, or -1.
+int FindSourceColumn(const Relation& relation, int column) {
   const ProjectRelation* project = FindMergeableProjection(relation);
-  if (project == nullptr) return true;
-  const Expression& source = *project->expressions[column];
-  return IsColumn(source) && IsForwarded(*relation.inputs[0], source.column_index);
+  if (project == nullptr || column < 0) return column;
+  return FindSourceColumn(*relation.inputs[0], project->expressions[column]->column_index);
+}
+
+// Whether `column` is still a column after Flink has merged the projections at the top of `relation`.
+bool IsForwarded(const Relation& relation, int column) { return FindSourceColumn(relation, column) >= 0; }
+
+bool IsTrueLiteral(const Expression& conjunct) {
+  return IsLiteral(conjunct) && !conjunct.literal.IsNull() && conjunct.literal.Get<bool>();
+}
+
+// Whether only AND and OR lie above the comparisons of a column with itself in `condition`, and none admits equality.
+// It then makes no difference whether they are FALSE or NULL.
+bool HasOnlyFalseSelfComparisons(const ExpressionPtr& condition, bool is_asserted = true) {
+  const std::string& name = condition->function_name;
+  if (IsComparison(*condition) && IsColumn(*condition->arguments[0]) &&
+      condition->arguments[0]->column_index == condition->arguments[1]->column_index) {
+    return is_asserted && !name.ends_with('=');
+  }
+  return std::ranges::all_of(condition->arguments, [&](const ExpressionPtr& argument) {
+    return HasOnlyFalseSelfComparisons(argument, is_asserted && (name == "AND" || name == "OR"));
+  });
+}
+
+// Whether Flink removes `filter` over `input` before it moves any other.
+bool IsAlwaysTrue(const FilterRelation& filter, const Relation& input) {
+  return std::ranges::all_of(filter.conjuncts, [&](const ExpressionPtr& conjunct) {
+    return IsTrueLiteral(*conjunct) ||
+           (conjunct->function_name == "IS NOT NULL" && IsDeclaredNotNull(*conjunct->arguments[0], input.columns));
+  });
+}
+
+// Whether a rule of Flink moves one of `conjuncts` into the operator below the projections at the top of `relation`.
+bool MovesIntoOperator(Expressions conjuncts, const Relation& relation) {
+  const RelationOperation& operation = relation.operation;
+  if (const ProjectRelation* project = FindMergeableProjection(relation)) {
+    for (ExpressionPtr& conjunct : conjuncts)
+      conjunct = SubstituteColumns(conjunct, project->expressions, relation.location);
+    return MovesIntoOperator(std::move(conjuncts), *relation.inputs[0]);
+  }
+  if (const auto* filter = std::get_if<FilterRelation>(&operation))
+    return !IsAlwaysTrue(*filter, relation) || MovesIntoOperator(std::move(conjuncts), *relation.inputs[0]);
+  if (const auto* aggregate = std::get_if<AggregateRelation>(&operation))
+    return !ExtractConjuncts(conjuncts, static_cast<int>(aggregate->keys.size())).empty();
+  if (const auto* join = std::get_if<JoinRelation>(&operation); join != nullptr && !join->temporal) {
+    const JoinFilters filters =
+        DistributeJoinFilters({.type = join->type}, conjuncts, relation.inputs[0]->column_count());
+    // A join's condition is simplified like a filter that stays.
+    const auto is_unaffected = [](const ExpressionPtr& conjunct) { return HasOnlyFalseSelfComparisons(conjunct); };
+    return (!filters.left.empty() || !filters.right.empty()) &&
+           std::ranges::all_of(filters.join.conjuncts, is_unaffected);
+  }
+  const auto* union_relation = std::get_if<UnionRelation>(&operation);
+  if (union_relation == nullptr || !union_relation->joins_grouping_sets) return union_relation != nullptr;
+  // Only a condition on the keys that all grouping sets have moves below them.
+  std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
+    return std::ranges::any_of(relation.inputs, [&](const RelationPtr& set) {
+      return !std::ranges::all_of(CollectColumns(*conjunct), std::bind_front(IsForwarded, std::cref(*set)));
+    });
+  });
+  return MovesIntoOperator(std::move(conjuncts), *relation.inputs[0]);
 }
 
 // Flink omits the cast of a timestamp to its own type in `replacements`, so a comparison with its operand is one of a
 // column with itself. Replaces each such comparison in `condition` by a literal.
 ExpressionPtr FoldTimestampSelfComparisons(const ExpressionPtr& condition, const Expressions& replacements,
-                                           const Relation& input) {
+                                           const ColumnPredicate& ignores_null) {
   const auto find_column = [](const ExpressionPtr& value) {
     return (value->is_identity_cast ? value->arguments.at(0) : value)->column_index;
   };
@@ -55,11 +115,12 @@ ExpressionPtr FoldTimestampSelfComparisons(const ExpressionPtr& condition, const
     const int left = find_column(condition->arguments[0]);
     const int right = find_column(condition->arguments[1]);
     const int column = left >= 0 && right >= 0 && left != right ? find_column(replacements.at(left)) : -1;
-    if (column >= 0 && column == find_column(replacements.at(right)) && IsForwarded(input, column))
+    if (column >= 0 && column == find_column(replacements.at(right)) && ignores_null(column))
       return MakeLiteral({condition->function_name.ends_with('=')}, condition->type);
   }
   Expression call = *condition;
-  for (ExpressionPtr& argument : call.arguments) argument = FoldTimestampSelfComparisons(argument, replacements, input);
+  for (ExpressionPtr& argument : call.arguments)
+    argument = FoldTimestampSelfComparisons(argument, replacements, ignores_null);
   return call.arguments == condition->arguments ? condition : std::make_shared<Expression>(std::move(call));
 }
 
@@ -67,9 +128,38 @@ ExpressionPtr FoldTimestampSelfComparisons(const ExpressionPtr& condition, const
 Expressions SubstituteConjuncts(const Expressions& conjuncts, const Expressions& replacements, const Relation& input,
                                 SqlLocation location) {
   if (conjuncts.empty()) return {};
-  const ExpressionPtr condition = SubstituteColumns(
-      FoldTimestampSelfComparisons(CombineOperands(conjuncts, "AND"), replacements, input), replacements, location);
-  return SplitOperands(SimplifyCondition(condition, [&](int column) { return IsForwarded(input, column); }), "AND");
+  const ExpressionPtr original = CombineOperands(conjuncts, "AND");
+  // The rules that move a filter turn the comparison of a column with itself into a test for NULL. Only where none
+  // applies does Flink replace it by a constant.
+  const auto ignores_null = [&](int column) {
+    if (!IsForwarded(input, column)) return false;
+    const ExpressionPtr moved = SubstituteColumns(original, replacements, location);
+    const bool is_timestamp = input.columns[column].type.IsTimestamp();  // Its cast can hide the comparison.
+    return input.columns[column].is_not_null || (!is_timestamp && HasOnlyFalseSelfComparisons(moved)) ||
+           !MovesIntoOperator(SplitOperands(moved, "AND"), input);
+  };
+  const ExpressionPtr condition =
+      SubstituteColumns(FoldTimestampSelfComparisons(original, replacements, ignores_null), replacements, location);
+  return SplitOperands(SimplifyCondition(condition, ignores_null), "AND");
+}
+
+// A filter over `input` moves before a `condition` above it does, so Flink merges the two below the projections. That
+// turns a comparison of two aliases of one column into a test for NULL.
+ExpressionPtr SimplifyAliasComparisons(const ExpressionPtr& condition, const Relation& input) {
+  Expression call = *condition;
+  Expressions& operands = call.arguments;
+  if (IsComparison(call) && call.function_name.ends_with('=') && operands[0]->type == operands[1]->type) {
+    const int source = FindSourceColumn(input, operands[0]->column_index);
+    if (source >= 0 && source == FindSourceColumn(input, operands[1]->column_index) &&
+        !IsNotNull(*operands[0], input.columns)) {
+      return SimplifyCondition(MakeCall(call.function_name, {operands[0], operands[0]}));
+    }
+  }
+  for (ExpressionPtr& operand : operands) operand = SimplifyAliasComparisons(operand, input);
+  if (operands == condition->arguments) return condition;
+  call.node_count = 1;
+  for (const ExpressionPtr& operand : operands) call.node_count += operand->node_count;
+  return std::make_shared<Expression>(std::move(call));
 }
 
 // Flink simplifies a projection or the arguments of an aggregate after it has merged the projections below them.
@@ -171,18 +261,6 @@ bool IsSessionKey(const Relation& relation, int column) {
          std::ranges::any_of(window->keys, [&](const ExpressionPtr& key) { return key->column_index == column; });
 }
 
-// Returns the window of which `expression` reads a column, if only projections and filters lie between them.
-const WindowRelation* FindReadWindow(const Expression& expression, const Relation& input) {
-  if (std::holds_alternative<FilterRelation>(input.operation)) return FindReadWindow(expression, *input.inputs[0]);
-  if (const auto* project = std::get_if<ProjectRelation>(&input.operation)) {
-    for (const int column : CollectColumns(expression)) {
-      if (const WindowRelation* window = FindReadWindow(*project->expressions[column], *input.inputs[0])) return window;
-    }
-  }
-  const auto* window = std::get_if<WindowRelation>(&input.operation);
-  return window != nullptr && !ReadsOnlyColumns(expression, 0, input.inputs[0]->column_count()) ? window : nullptr;
-}
-
 // Whether `condition` moves below `aggregate`, and there keeps it from slicing where that changes its results.
 bool PreventsSlicing(const Expression& condition, const AggregateRelation& aggregate, const Relation& input) {
   return ReadsOnlyColumns(condition, 0, static_cast<int>(aggregate.keys.size())) &&
@@ -267,9 +345,12 @@ bool ApplyRankBound(const Expression& conjunct, int rank_column, RankRelation& r
   const Value value = EvaluateConstant(bound, location);
   if (value.IsNull()) return false;
   if (is_mirrored && name != "=") name[0] = name[0] == '<' ? '>' : '<';
-  const int64_t limit = std::clamp<int64_t>(value.Get<int64_t>(), 0, RankRelation::kUnbounded - 1);
+  const int64_t limit = std::clamp<int64_t>(value.Get<int64_t>(), -1, RankRelation::kUnbounded - 1);
   if (name[0] != '>') rank.last_rank = std::min(rank.last_rank, limit - (name == "<" ? 1 : 0));
-  if (name[0] != '<') rank.first_rank = std::max(rank.first_rank, limit + (name == ">" ? 1 : 0));
+  if (name[0] == '<') return true;
+  const int64_t lower_bound = limit + (name == ">" ? 1 : 0);
+  rank.first_rank = std::max(rank.first_rank, lower_bound);
+  rank.starts_below_one = rank.starts_below_one.value_or(true) && lower_bound < 1;
   return true;
 }
 
@@ -307,6 +388,9 @@ class FilterPusher {
 
   RelationPtr operator()(const FilterRelation& filter) const {
     MarkFilteredLookups(conjuncts_, filter);
+    if (!IsAlwaysTrue(filter, *relation_)) {
+      for (ExpressionPtr& conjunct : conjuncts_) conjunct = SimplifyAliasComparisons(conjunct, *relation_->inputs[0]);
+    }
     conjuncts_.insert(conjuncts_.begin(), filter.conjuncts.begin(), filter.conjuncts.end());
     conjuncts_ = SplitOperands(CombineOperands(conjuncts_, "AND"), "AND");
     return PushConjuncts(relation_->inputs[0], std::exchange(conjuncts_, {}), propagation_);
@@ -363,6 +447,15 @@ class FilterPusher {
     std::erase_if(conjuncts_, [&](const ExpressionPtr& conjunct) {
       return ApplyRankBound(*conjunct, relation_->column_count() - 1, rank, relation_->location);
     });
+    // Flink merges `<> 0` into the range.
+    const auto excludes_zero = [&](const ExpressionPtr& conjunct) {
+      const auto is_number_or_zero = [&](const ExpressionPtr& operand) {
+        const auto* number = std::get_if<int64_t>(&operand->literal.data);
+        return operand->column_index == relation_->column_count() - 1 || (number != nullptr && *number == 0);
+      };
+      return conjunct->function_name == "<>" && std::ranges::all_of(conjunct->arguments, is_number_or_zero);
+    };
+    if (std::ranges::any_of(conjuncts_, excludes_zero)) rank.starts_below_one = false;
     // Flink may find a bound in such a condition, and then runs a Top-N instead of an OVER aggregate.
     const auto compares_rank = [&](const ExpressionPtr& conjunct) {
       return ComparesColumn(conjunct, relation_->column_count() - 1);
@@ -400,10 +493,6 @@ class FilterPusher {
   Expressions& conjuncts_;
   ZeroPropagation propagation_;
 };
-
-bool IsTrueLiteral(const Expression& conjunct) {
-  return IsLiteral(conjunct) && !conjunct.literal.IsNull() && conjunct.literal.Get<bool>();
-}
 
 RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts, ZeroPropagation propagation) {
   std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return IsTrueLiteral(*conjunct); });

@@ -360,7 +360,7 @@ class JoinBuilder {
           outputs.push_back(MakeColumnReference(static_cast<int>(traits.size()), field.type));
         traits.push_back(input.GetTraits(*columns.expressions()[i]));
         // A padded row has no window on that side.
-        if (!window || is_padded) traits.back() = {traits.back().is_event_time};
+        if (!window || is_padded) traits.back() = traits.back().SelectTimeTraits();
         node.schema.push_back(field);
       }
     };

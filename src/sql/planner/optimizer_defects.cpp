@@ -102,11 +102,7 @@ bool CoversGroupingKeys(const Relation& relation, const Expressions& columns) {
 
 // Flink takes the keys of grouping sets for unique, although a subtotal and a NULL key collide.
 void RefuseRemovableAggregate(const AggregateRelation& aggregate, const Relation& relation) {
-  const auto is_identity_for_one_row = [](const AggregateTerm& term) {
-    using enum AggregateFunction;
-    return !term.filter && (term.function == kSum || term.function == kMin || term.function == kMax);
-  };
-  if (std::ranges::all_of(aggregate.terms, is_identity_for_one_row) &&
+  if (std::ranges::all_of(aggregate.terms, &AggregateTerm::IsIdentityForOneRow) &&
       CoversGroupingKeys(*relation.inputs[0], aggregate.keys)) {
     throw PlanError(relation.location,
                     "Flink's optimizer may remove an aggregate that groups the result of ROLLUP, CUBE or GROUPING SETS "

@@ -33,10 +33,18 @@ PlannedStream CreateOverAggregate(const OverRelation& over, const PlannedStream&
   }
   // The bounds of a window are plain timestamps to the operators above.
   std::vector<ColumnTraits> traits(schema.size());
-  for (size_t column = 0; column < input.traits.size(); ++column) traits[column] = {input.traits[column].is_event_time};
+  for (size_t column = 0; column < input.traits.size(); ++column)
+    traits[column] = input.traits[column].SelectTimeTraits();
   const auto result =
       std::make_shared<LogicalNode>(LogicalNode{std::move(node), {source}, std::move(schema), location});
-  return ApplyCalc({result, std::move(traits)}, nullptr, std::move(outputs), {}, location);
+  PlannedStream stream = ApplyCalc({result, std::move(traits)}, nullptr, std::move(outputs), {}, location);
+  for (int column = input.column_count(); const AggregateTerm& term : over.terms) {
+    const ColumnTraits argument = term.argument ? input.GetTraits(*term.argument) : ColumnTraits{};
+    if ((argument.is_event_time || argument.implicit_time != ImplicitTime::kNone) && term.InferType().IsTimestamp())
+      stream.traits[column].implicit_time = ImplicitTime::kOverResult;
+    ++column;
+  }
+  return stream;
 }
 
 }  // namespace lockstep

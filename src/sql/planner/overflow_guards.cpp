@@ -105,7 +105,7 @@ class OverflowGuard {
     const bool is_required = use == NullUse::kLost && IsDecimal(*value);
     ExpressionPtr result = GuardArguments(value, is_required ? NullUse::kKept : use);
     if (!facts.may_overflow) return result;
-    if (const ExpressionPtr& fallback = value->omitted_fallback) {
+    if (const ExpressionPtr& fallback = value->omitted_fallback; fallback && IsDecimal(*value)) {
       if (!may_change_values_ || fallback->literal.IsNull()) return RequireNoOverflow(result);
       auto nullable = std::make_shared<Expression>(*result);
       nullable->is_not_null = false;

@@ -8,6 +8,7 @@
 #include "plan/fire_time_order.h"
 #include "plan/plan_verification.h"
 #include "plan/result_bounds.h"
+#include "sql/planner/bound_conditions.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/regular_join_refusals.h"
 #include "sql/planner/result_key.h"
@@ -95,6 +96,21 @@ void AddRefusals(QueryState& state) {
 }
 
 template <auto kFindRefusals>
+void AddRewrittenRefusals(QueryState& state) {
+  std::ranges::move(kFindRefusals(*state.relation), std::back_inserter(state.query.refusals));
+}
+
+void AddUnusedOverRefusals(QueryState& state) {
+  std::ranges::move(FindUnusedOverCalls(*state.input.relation, *state.relation),
+                    std::back_inserter(state.query.refusals));
+}
+
+void AddStoredColumnRefusals(QueryState& state) {
+  std::ranges::move(FindUncertainStoredColumns(*state.input.relation, *state.relation, *state.query.root),
+                    std::back_inserter(state.query.refusals));
+}
+
+template <auto kFindRefusals>
 void AddOperatorRefusals(QueryState& state) {
   std::ranges::move(kFindRefusals(state.query.root), std::back_inserter(state.query.refusals));
 }
@@ -136,8 +152,8 @@ void ReduceQueryAggregates(QueryState& state) {
 }
 
 void CreateRoots(QueryState& state) {
-  state.query.root = state.query.unfiltered_root =
-      ApplyStateTtl(CreateOperators(*state.relation, state.window_identities), ReadStateTtl(state.settings));
+  state.query.root = state.query.unfiltered_root = ApplyStateTtl(
+      CreateOperators(*state.relation, state.window_identities, state.query.refusals), ReadStateTtl(state.settings));
 }
 
 void SelectOrderedKeyColumns(QueryState& state) {
@@ -170,11 +186,17 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"FindUndeclaredDecimalNulls", AddRefusals<FindUndeclaredDecimalNulls>},
     {"FindConstantBoundTests", AddRefusals<FindConstantBoundTests>},
     {"FindAvroMapOrderUses", AddRefusals<FindAvroMapOrderUses>},
+    {"FindLostFormatMetadata", AddRefusals<FindLostFormatMetadata>},
     {"ReduceFilteredJsonCases", RewriteRelation<ReduceFilteredJsonCases>},
     {"PushFilters", RewriteRelation<PushFilters>},
+    {"FoldBoundConditions", RewriteRelation<FoldBoundConditions>},
     {"ReduceConstants", RewriteRelation<ReduceConstants>},
     {"ChargeJobSize", [](QueryState& state) { state.charge_size(state.relation->size); }},
+    {"FindUnusedOverCalls", AddUnusedOverRefusals},
     {"PruneColumnsBeforeReduction", PruneUnusedColumns<PruningPhase::kBeforeReduction>},
+    {"FindRemovableBoundUses", AddRewrittenRefusals<FindRemovableBoundUses>},
+    {"FindRemovableJoins", AddRewrittenRefusals<FindRemovableJoins>},
+    {"FindRemovableAggregates", AddRewrittenRefusals<FindRemovableAggregates>},
     {"ReduceAggregates", ReduceQueryAggregates},
     {"PruneColumnsAfterReduction", PruneUnusedColumns<PruningPhase::kAfterReduction>},
     {"CreateOperators", CreateRoots},
@@ -182,6 +204,7 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"ValidateRegularJoins", ValidateRoot<ValidateRegularJoins>},
     {"RefuseUncertainColumnUses",
      [](QueryState& state) { RefuseUncertainColumnUses(*state.relation, *state.query.root); }},
+    {"FindUncertainStoredColumns", AddStoredColumnRefusals},
     {"RefuseMixedTimestampRanges", ValidateRoot<RefuseMixedTimestampRanges>},
     {"RefuseUndeclaredNulls",
      [](QueryState& state) { RefuseUndeclaredNulls(*state.query.root, state.input.cast_columns); }},

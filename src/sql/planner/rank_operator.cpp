@@ -91,7 +91,9 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   }
   const RankKey& first_key = rank.order[0];
   const bool sorts_by_event_time = rank.order.size() == 1 && input.GetTraits(*first_key.expression).is_event_time;
-  const bool deduplicates = rank.last_rank == 1 && (sorts_by_event_time || rank.sorts_by_arrival);
+  // With a window, Flink refuses a lower bound below 1.
+  const bool is_top_n = rank.last_rank != 1 || (!has_window && rank.starts_below_one.value_or(false));
+  const bool deduplicates = rank.sorts_by_arrival || (sorts_by_event_time && !is_top_n);
   const bool is_updating = !has_window && (!deduplicates || first_key.is_descending);
   if (is_updating) ValidateUpdatingRank(rank, input, location);
 
@@ -129,7 +131,7 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   stream.traits.resize(node.schema.size());
   stream.node = std::make_shared<LogicalNode>(std::move(node));
   if (!has_window) {
-    for (ColumnTraits& traits : stream.traits) traits = {traits.is_event_time};
+    for (ColumnTraits& traits : stream.traits) traits = traits.SelectTimeTraits();
     stream.window.reset();
   }
   Expressions outputs = MakeReferences(*input.node);

@@ -11,7 +11,6 @@
 #include "plan/state_ttl.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/result_key.h"
-#include "sql/relation/constant_columns.h"
 
 namespace lockstep {
 namespace {
@@ -133,81 +132,9 @@ void RefuseOrderSensitiveConsumer(const LogicalNode& node) {
                   reason, kMaxExactSumPrecision);
 }
 
-// Whether the plan has a regular join with a TTL at `location`.
-bool HasTtlJoinAt(const LogicalNode& node, SqlLocation location) {
-  return (HasOperation<RegularJoinNode>(node) && GetStateTtl(node) != 0 && node.location.line == location.line &&
-          node.location.column == location.column) ||
-         std::ranges::any_of(node.inputs, [&](const LogicalNodePtr& input) { return HasTtlJoinAt(*input, location); });
-}
-
-// Adds the columns that `conjuncts` equate with a constant, also under a cast.
-void InsertEquatedColumns(const Expressions& conjuncts, std::set<int>& constant_columns) {
-  for (const ExpressionPtr& conjunct : conjuncts) {
-    for (size_t index = 0; conjunct->function_name == "=" && index < 2; ++index) {
-      const Expression* operand = conjunct->arguments[index].get();
-      if (operand->function_name == "CAST") operand = operand->arguments.front().get();
-      if (IsColumn(*operand) && IsConstantExpression(*conjunct->arguments[1 - index], constant_columns))
-        constant_columns.insert(operand->column_index);
-    }
-  }
-}
-
-// Returns the input columns of `relation` that Flink may replace with a literal. FindPossiblyConstantColumns would omit
-// the strings of select lists, and include x for MOD(x, 2) = 0.
-std::set<int> FindConstantInputs(const Relation& relation) {
-  std::set<int> columns;
-  int offset = 0;
-  for (const RelationPtr& input : relation.inputs) {
-    std::set<int> outputs;
-    if (const auto* project = std::get_if<ProjectRelation>(&input->operation)) {
-      const std::set<int> arguments = FindConstantInputs(*input);
-      for (int column = 0; column < input->column_count(); ++column) {
-        if (IsConstantExpression(*project->expressions[column], arguments)) outputs.insert(column);
-      }
-    } else if (const auto* filter = std::get_if<FilterRelation>(&input->operation)) {
-      outputs = FindConstantInputs(*input);
-      InsertEquatedColumns(filter->conjuncts, outputs);
-    } else if (!std::holds_alternative<AggregateRelation>(input->operation) &&
-               !std::holds_alternative<UnionRelation>(input->operation)) {
-      outputs = FindConstantInputs(*input);
-    }
-    for (const int column : outputs) {
-      if (column < input->column_count()) columns.insert(column + offset);
-    }
-    offset += input->column_count();
-  }
-  return columns;
-}
-
-// Whether a constant operand can make a part of `value` unreachable that reads a column.
-bool HasRemovableBranch(const Expression& value, const std::set<int>& constant_columns) {
-  const std::string& name = value.function_name;
-  for (size_t index = 0; index < value.arguments.size(); ++index) {
-    const Expression& argument = *value.arguments[index];
-    const bool is_last = index + 1 == value.arguments.size();
-    const bool selects_branch = name == "AND" || name == "OR" || (name == "IF" && index == 0) ||
-                                (!is_last && (name == "COALESCE" || (name == "CASE" && index % 2 == 0)));
-    if ((selects_branch && IsConstantExpression(argument, constant_columns) &&
-         !IsConstantExpression(value, constant_columns)) ||
-        HasRemovableBranch(argument, constant_columns)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// Whether constant columns can turn a join's `conjunct` into a filter of one input. An equated column has one value.
-bool MayBecomeInputFilter(const ExpressionPtr& conjunct, const std::set<int>& constant_columns) {
-  if (conjunct->function_name == "=" && IsColumn(*conjunct->arguments[0]) && IsColumn(*conjunct->arguments[1]))
-    return false;
-  return !IsConstantExpression(*conjunct, constant_columns) &&
-         std::ranges::any_of(CollectColumns(*conjunct), [&](int column) { return constant_columns.contains(column); });
-}
-
 // Returns whether `relation` contains a regular join with a TTL.
 bool ValidateColumnUses(const Relation& relation, const LogicalNode& root) {
-  const bool is_join = std::holds_alternative<JoinRelation>(relation.operation);
-  bool has_ttl_join = is_join && HasTtlJoinAt(root, relation.location);
+  bool has_ttl_join = HasJoinTtl(relation, root, 0) || HasJoinTtl(relation, root, 1);
   for (const RelationPtr& input : relation.inputs) has_ttl_join |= ValidateColumnUses(*input, root);
   if (!has_ttl_join) return false;
   const auto refuse_query = [&](std::string_view cause, std::string_view rewrite) {
@@ -216,16 +143,10 @@ bool ValidateColumnUses(const Relation& relation, const LogicalNode& root) {
                     "renew each other; {}",
                     cause, rewrite);
   };
-  const std::set<int> constant_columns = FindConstantInputs(relation);
-  RelationOperation operation = relation.operation;
-  bool reads_column = false;
-  for (const ExpressionPtr* value : CollectExpressions(operation)) {
-    if (!*value) continue;
-    reads_column |= !CollectColumns(**value).empty();
-    if (HasRemovableBranch(**value, constant_columns) || (is_join && MayBecomeInputFilter(*value, constant_columns)))
-      refuse_query("a condition that may be constant", "remove it, or compute the value in a view of the join's input");
-  }
-  if (const auto* aggregate = std::get_if<AggregateRelation>(&operation)) {
+  if (const auto* aggregate = std::get_if<AggregateRelation>(&relation.operation)) {
+    RelationOperation operation = relation.operation;
+    const bool reads_column = std::ranges::any_of(
+        CollectExpressions(operation), [](const ExpressionPtr* value) { return !CollectColumns(**value).empty(); });
     if (aggregate->has_unused_terms) refuse_query("an unused aggregate", "remove it");
     if (!reads_column) refuse_query("an aggregation that reads no column", "select the MAX of the join's key as well");
   }
@@ -233,6 +154,15 @@ bool ValidateColumnUses(const Relation& relation, const LogicalNode& root) {
 }
 
 }  // namespace
+
+bool HasJoinTtl(const Relation& relation, const LogicalNode& node, size_t side) {
+  if (!std::holds_alternative<JoinRelation>(relation.operation)) return false;
+  const auto* join = std::get_if<RegularJoinNode>(&node.operation);
+  return (join != nullptr && join->GetTtl(side) != 0 && node.location.line == relation.location.line &&
+          node.location.column == relation.location.column) ||
+         std::ranges::any_of(node.inputs,
+                             [&](const LogicalNodePtr& input) { return HasJoinTtl(relation, *input, side); });
+}
 
 void RefuseUncertainColumnUses(const Relation& relation, const LogicalNode& root) {
   ValidateColumnUses(relation, root);

@@ -12,7 +12,11 @@ void RefuseUnenforcedKeys(const Relation& join_input, SqlLocation location);
 // Checks each regular join of the plan, once it has its TTL.
 void ValidateRegularJoins(const LogicalNode& root);
 
-// Refuses the forms above a join with a TTL for which Flink prunes other columns. `root` is the plan of `relation`.
+// Whether `relation` is a regular join of the plan `node` whose input `side` has a TTL. It does not throw.
+bool HasJoinTtl(const Relation& relation, const LogicalNode& node, size_t side);
+
+// Refuses the aggregates above a join with a TTL for which Flink prunes other columns. `root` is the plan of
+// `relation`.
 void RefuseUncertainColumnUses(const Relation& relation, const LogicalNode& root);
 
 }  // namespace lockstep

@@ -48,8 +48,9 @@ void RefuseMixedTimestampRanges(const LogicalNode& node);
 void RefuseLostAppendOrder(const Relation& original, const RelationPtr& rewritten);
 
 // Chooses the stream operator for each relation. Throws PlanError where there is none that only appends rows.
-// Sets `window_identities` for each output column.
-LogicalNodePtr CreateOperators(const Relation& relation, std::vector<WindowIdentity>& window_identities);
+// Sets `window_identities` for each output column, and adds to `refusals` where Flink would choose another operator.
+LogicalNodePtr CreateOperators(const Relation& relation, std::vector<WindowIdentity>& window_identities,
+                               std::vector<Refusal>& refusals);
 
 // Whether the operator combines the accumulators of slices or sessions.
 bool MergesAccumulators(const WindowAggregateNode& node);

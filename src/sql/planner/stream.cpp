@@ -4,6 +4,7 @@
 
 #include "plan/updating_results.h"
 #include "sql/planner/rewrites.h"
+#include "sql/refusals/time_attributes.h"
 #include "sql/relation/condition_normalization.h"
 #include "sql/relation/undeclared_nulls.h"
 #include "sql/relation/value_range.h"
@@ -17,7 +18,7 @@ Schema MakeSchema(const Relation& relation) {
   return schema;
 }
 
-PlannedStream CreateStream(const Relation& relation);
+PlannedStream CreateStream(const Relation& relation, Refusals& refusals);
 
 // Whether each output row has the order key of one source row.
 bool ReadsOnlyTables(const LogicalNodePtr& node) {
@@ -48,10 +49,18 @@ void ValidateNullTests(const Expression& expression, const PlannedStream& input,
   }
 }
 
+// Returns the column of the LAG if `value` is the binder's expansion of a LAG with a default, without a cast.
+ExpressionPtr FindLagBeforeDefault(const Expression& value) {
+  if (value.is_explicit_conversion || value.is_identity_cast) return nullptr;
+  if (value.function_name == "$REQUIRE_SAME") return FindLagBeforeDefault(*value.arguments[0]);
+  return IsCase(value) && value.call_location.line == 0 ? value.arguments[1] : nullptr;
+}
+
 class StreamBuilder {
  public:
-  explicit StreamBuilder(const Relation& relation) : relation_(relation) {
-    for (const RelationPtr& input : relation.inputs) inputs_.push_back(CreateStream(*input));
+  StreamBuilder(const Relation& relation, Refusals& refusals) : relation_(relation) {
+    for (const RelationPtr& input : relation.inputs) inputs_.push_back(CreateStream(*input, refusals));
+    std::ranges::move(FindImplicitTimeUses(relation, inputs_), std::back_inserter(refusals));
     if (std::holds_alternative<ProjectRelation>(relation.operation) ||
         std::holds_alternative<FilterRelation>(relation.operation)) {
       return;
@@ -110,6 +119,7 @@ class StreamBuilder {
       for (size_t i = 0; i < stream.traits.size(); ++i) {
         ColumnTraits& traits = stream.traits[i];
         traits.is_constant |= input.traits[i].is_constant;
+        if (traits.is_event_time && !input.traits[i].is_event_time) traits.implicit_time = ImplicitTime::kUnion;
         traits.is_event_time &= input.traits[i].is_event_time;
         if (!stream.window || traits.window_role != input.traits[i].window_role) traits.window_role = WindowRole::kNone;
         if (traits.session_key_index != input.traits[i].session_key_index) traits.session_key_index = -1;
@@ -138,7 +148,7 @@ class StreamBuilder {
     inputs_[0].RequireEventTime(*window.time, "a window", relation_.location);
     WindowAssignNode node{.window = window.window, .time_column = window.time->column_index};
     std::vector<ColumnTraits> traits;
-    for (const ColumnTraits& input_traits : inputs_[0].traits) traits.push_back({input_traits.is_event_time});
+    for (const ColumnTraits& input_traits : inputs_[0].traits) traits.push_back(input_traits.SelectTimeTraits());
     for (const ExpressionPtr& key : window.keys) {
       traits[key->column_index].session_key_index = static_cast<int>(node.key_columns.size());
       node.key_columns.push_back(key->column_index);
@@ -183,7 +193,9 @@ class StreamBuilder {
   std::vector<PlannedStream> inputs_;
 };
 
-PlannedStream CreateStream(const Relation& relation) { return std::visit(StreamBuilder(relation), relation.operation); }
+PlannedStream CreateStream(const Relation& relation, Refusals& refusals) {
+  return std::visit(StreamBuilder(relation, refusals), relation.operation);
+}
 
 }  // namespace
 
@@ -226,7 +238,7 @@ void RefuseUpdatingResult(const LogicalNode& root, std::string_view reason, std:
       node.location, "{}. {}; to keep the updates, {}",
       std::holds_alternative<TopNNode>(node.operation)
           ? "this ROW_NUMBER would update its results; partition it by window_start and window_end, or keep only the "
-            "first row by ascending event time"
+            "first row by ascending event time, with row_num = 1"
           : "this aggregation would update its results; group by both window_start and window_end of a window table "
             "function",
       reason, alternative);
@@ -246,6 +258,9 @@ PlannedStream ApplyCalc(const PlannedStream& input, const ExpressionPtr& filter,
     if (materialized) projection = materialized;
     traits.push_back(input.GetTraits(*projection));
     if (materialized && traits.back().is_event_time) traits.back() = {};
+    if (materialized) traits.back().implicit_time = ImplicitTime::kNone;
+    if (const ExpressionPtr lag = FindLagBeforeDefault(*projection))
+      traits.back().implicit_time = input.GetTraits(*lag).implicit_time;
   }
   return {MakeCalc(input.node, filter, projections, names, location), std::move(traits), input.window};
 }
@@ -256,8 +271,9 @@ ExpressionSet MakeColumnSet(const PlannedStream& stream) {
   return columns;
 }
 
-LogicalNodePtr CreateOperators(const Relation& relation, std::vector<WindowIdentity>& window_identities) {
-  const PlannedStream stream = CreateStream(relation);
+LogicalNodePtr CreateOperators(const Relation& relation, std::vector<WindowIdentity>& window_identities,
+                               Refusals& refusals) {
+  const PlannedStream stream = CreateStream(relation, refusals);
   window_identities.clear();
   // Late rows can extend a session back to the start of one that has fired.
   const bool shares_starts =

@@ -12,6 +12,9 @@ namespace lockstep {
 
 enum class WindowRole { kNone, kStart, kEnd, kTime };
 
+// Why Flink takes a column for a time attribute, although no watermark describes it.
+enum class ImplicitTime { kNone, kUnion, kOverResult };
+
 // A column keeps its traits only while it is forwarded unchanged.
 struct ColumnTraits {
   bool is_event_time = false;
@@ -19,6 +22,9 @@ struct ColumnTraits {
   int session_key_index = -1;       // The column's rank in the PARTITION BY of a SESSION.
   bool is_constant = false;         // A filter admits one value of this window bound, which Flink substitutes for it.
   bool is_padded_not_null = false;  // A LEFT JOIN UNNEST pads it with NULL, although its type in Flink is NOT NULL.
+  ImplicitTime implicit_time = ImplicitTime::kNone;
+
+  ColumnTraits SelectTimeTraits() const { return {.is_event_time = is_event_time, .implicit_time = implicit_time}; }
 };
 
 struct StreamWindow {

@@ -31,8 +31,32 @@ Refusals FindConstantBoundTests(const Relation& query);
 // Results that depend on the order of the entries of a MAP from an Avro file.
 Refusals FindAvroMapOrderUses(const Relation& query);
 
+// A table of 'debezium-json' whose format's metadata Flink reads as NULL.
+Refusals FindLostFormatMetadata(const Relation& query);
+
+// A call with OVER, such as an unbounded ROW_NUMBER, on which no output depends, unless both planners remove it.
+// `filtered_query` is `query` after PushFilters.
+Refusals FindUnusedOverCalls(const Relation& query, const Relation& filtered_query);
+
+// The next three rules read the query after its filters have moved and its columns have been pruned.
+
+// A filter or key of an aggregate that depends on slicing, if it reads the window only where Flink may simplify that.
+Refusals FindRemovableBoundUses(const Relation& query);
+
+// An outer join on whose padded input no output depends, and whose number of matches makes no difference.
+Refusals FindRemovableJoins(const Relation& query);
+
+// An aggregation by a key that Flink takes for unique, although it can repeat.
+Refusals FindRemovableAggregates(const Relation& query);
+
+// A regular join with a TTL, unless Flink is certain to store the same columns. `root` is the plan of `pruned_query`.
+Refusals FindUncertainStoredColumns(const Relation& query, const Relation& pruned_query, const LogicalNode& root);
+
 // A window join, Top-N or deduplication whose rows of one key can belong to different sessions with the same end. This
 // rule reads the operators instead, since they show which rows form the sessions.
 Refusals FindConfusableSessions(const LogicalNodePtr& root);
+
+// A stored plan with other operators than its text compiles to now. The planner changes those only to correct rows.
+Refusals FindReplacedOperators(const Query& stored_query, const Query& compiled_query);
 
 }  // namespace lockstep

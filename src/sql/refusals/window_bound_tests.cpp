@@ -1,5 +1,7 @@
+#include "sql/planner/bound_conditions.h"
 #include "sql/planner/contradiction.h"
 #include "sql/planner/rewrites.h"
+#include "sql/refusals/required_columns.h"
 #include "sql/refusals/value_tracer.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -59,7 +61,39 @@ class BoundTestTracer final : public ValueTracer<BoundTrait> {
   }
 };
 
+// Whether the aggregate `relation` computes values that read a column of `window`, but may not depend on one.
+bool HasRemovableBoundUse(const Relation& relation, const Relation& window) {
+  RelationOperation operation = relation.operation;
+  Expressions& keys = std::get<AggregateRelation>(operation).keys;
+  Expressions grouped_values = std::exchange(keys, {});
+  Expressions values;
+  for (const ExpressionPtr* value : CollectExpressions(operation)) values.push_back(*value);
+  for (const Relation* input = relation.inputs[0].get(); input != &window; input = input->inputs[0].get()) {
+    if (const auto* filter = std::get_if<FilterRelation>(&input->operation)) {
+      values.push_back(MakeCondition(filter->conjuncts));
+    } else {
+      values = SubstituteProjection(values, *input);
+      grouped_values = SubstituteProjection(grouped_values, *input);
+    }
+  }
+  std::ranges::copy_if(grouped_values, std::back_inserter(values), [](const auto& key) { return !IsColumn(*key); });
+  std::erase_if(values, [&](const ExpressionPtr& value) { return FindReadWindow(*value, window) == nullptr; });
+  const std::set<int> columns = DependenceProver().FindRequiredColumns(values, {window.columns});
+  return !values.empty() && columns.lower_bound(window.inputs[0]->column_count()) == columns.end();
+}
+
 }  // namespace
+
+Refusals FindRemovableBoundUses(const Relation& query) {
+  for (const RelationPtr& input : query.inputs) {
+    if (Refusals refusals = FindRemovableBoundUses(*input); !refusals.empty()) return refusals;
+  }
+  const Relation* window = FindSlicingWindow(query);
+  if (window == nullptr || !HasRemovableBoundUse(query, *window)) return {};
+  return {{query.location,
+           "this aggregation has a condition on a window bound that may make no difference, and Flink's optimizer may "
+           "remove it, which changes the sessions or the order in which aggregates read rows; remove the condition"}};
+}
 
 Refusals FindConstantBoundTests(const Relation& query) { return BoundTestTracer().FindRefusals(query); }
 

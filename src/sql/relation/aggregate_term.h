@@ -36,6 +36,12 @@ struct AggregateTerm {
 
   DataType InferType() const;
 
+  // Whether Flink replaces it by its argument if it takes the keys of the aggregation for unique.
+  bool IsIdentityForOneRow() const {
+    using enum AggregateFunction;
+    return !filter && (function == kSum || function == kMin || function == kMax);
+  }
+
   // Returns text that is equal for two terms if and only if they compute the same value.
   std::string ComputeIdentity() const;
 };

@@ -96,6 +96,7 @@ struct RankRelation {
   std::vector<RankKey> order;
   int64_t first_rank = 1;
   int64_t last_rank = kUnbounded;
+  std::optional<bool> starts_below_one;  // Of the written lower bound, if any. Flink then runs no deduplication.
   // If its select list computes other values too: the input columns that the list reads, before any pruning.
   std::optional<std::vector<int>> selected_columns;
   std::optional<int64_t> hinted_ttl_ms;

@@ -8,9 +8,7 @@ from connector_cases import prepare_topic_case
 from event_jobs import read_audit, verify_job
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, read_file_rows, run_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
-from refusable_jobs import run_unless_refused
 
 JOIN = "SELECT p.time_ms, rate FROM payments p LEFT JOIN rates FOR SYSTEM_TIME AS OF p.t ON p.id = rates.id"
 FILES = {"connector": "filesystem", "path": "events.json", "format": "json"}
@@ -100,15 +98,18 @@ def test_other_uses_are_refused(tmp_path):
     assert "can only be read" in run_job(tmp_path, REFUSED_STATUS).stderr
 
 
-@mark_known_bug(562)
-def test_a_key_format_gives_the_rows_of_flink_or_is_refused(tmp_path, kafka, driver):
-    """Flink 2.2.0 reads 'value.source.timestamp' as NULL, and so joins every payment with the last rate."""
+def test_a_key_format_needs_values_without_the_key(tmp_path, kafka, driver):
+    """Otherwise Flink 2.2.0 reads 'value.source.timestamp' as NULL, and so joins every payment with the last rate."""
     payments, rates = create_topic(driver), create_topic(driver)
     for index, operation in enumerate("cuu"):
         event = {"op": operation, "before": {"id": 1, "rate": index}, "after": {"id": 1, "rate": index + 1}}
         driver.produce(rates, [Message(json.dumps(event | {"source": {"ts_ms": 10_000 * index}}), key='{"id":1}')])
     driver.produce(payments, [Message(json.dumps({"id": 1, "time_ms": time_ms})) for time_ms in (5000, 15_000, 25_000)])
     rate_options = get_table_options(kafka, rates) | BOUNDED | {"key.format": "json", "key.fields": "id"}
-    sql = (write_join_job(tmp_path, get_table_options(kafka, payments) | BOUNDED, rate_options) / "job.sql").read_text()
-    (tmp_path / "job.sql").write_text(sql.replace("FOR t AS t", "FOR t AS t - INTERVAL '1' DAY"))
-    assert not run_unless_refused(tmp_path) or [row["rate"] for row in read_file_rows(tmp_path)] == [3, 3, 3]
+    payment_options = get_table_options(kafka, payments) | BOUNDED
+    result = run_job(write_join_job(tmp_path, payment_options, rate_options), REFUSED_STATUS)
+    assert "set 'value.fields-include' = 'EXCEPT_KEY'" in result.stderr
+    path = write_join_job(tmp_path, payment_options, rate_options | {"value.fields-include": "EXCEPT_KEY"}) / "job.sql"
+    path.write_text(path.read_text().replace("FOR t AS t", "FOR t AS t - INTERVAL '1' DAY"))
+    run_job(tmp_path)
+    assert {row["time_ms"]: row["rate"] for row in read_file_rows(tmp_path)} == {5000: 1, 15_000: 2, 25_000: 3}

@@ -9,7 +9,7 @@ from lockstep_command import PROJECT_ROOT
 
 @pytest.mark.usefixtures("require_micromamba")
 def test_a_ttl_hint_in_lower_case_expires_the_same_rows(tmp_path):
-    source_directory = PROJECT_ROOT / "tests/known_bug_cases/ttl_hint_right_nested_join_control"
+    source_directory = PROJECT_ROOT / "tests/cases/ttl_hint_right_nested_join_control"
     case = shutil.copytree(source_directory, tmp_path / "case")
     (case / "job.sql").write_text((case / "job.sql").read_text().replace("STATE_TTL", "state_ttl"))
     command = [PROJECT_ROOT / "tools/flink-oracle/run", "--check", "--repeat", "1", case]

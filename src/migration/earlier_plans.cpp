@@ -1,15 +1,17 @@
-#include "migration/earlier_aggregate_forms.h"
+#include "migration/earlier_plans.h"
 
 #include <algorithm>
 #include <set>
 
+#include "migration/job_conversion.h"
 #include "plan/fingerprint.h"
 #include "plan/table_replacement.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
+namespace {
 
-void RestoreEarlierAggregateForms(const proto::PlanIdentity& saved, LogicalPlan& plan) {
+void RestoreUnmatchedQueries(const proto::PlanIdentity& saved, const CompileOptions& options, LogicalPlan& plan) {
   const auto identify_state = [](const Query& query) {
     return std::pair(query.sink->table_index, ComputeStateFingerprint(*query.unfiltered_root));
   };
@@ -19,8 +21,7 @@ void RestoreEarlierAggregateForms(const proto::PlanIdentity& saved, LogicalPlan&
   if (unmatched_states.empty()) return;
   LogicalPlan earlier_plan;
   try {
-    earlier_plan =
-        AssignTables(CompileJob(plan.sql, {.keeps_earlier_aggregate_forms = true}), ListTableAssignments(plan));
+    earlier_plan = AssignTables(CompileJob(plan.sql, options), ListTableAssignments(plan));
   } catch (const PlanError&) {
     return;  // A query with several forms has more refusals.
   }
@@ -29,6 +30,15 @@ void RestoreEarlierAggregateForms(const proto::PlanIdentity& saved, LogicalPlan&
     if (unmatched_states.contains(identify_state(earlier_query)))
       plan.queries[index] = ReplaceTables(earlier_query, plan.tables);
   }
+}
+
+}  // namespace
+
+void RestoreEarlierPlans(const proto::JobSpec& spec, const proto::PlanIdentity& saved, LogicalPlan& plan) {
+  CompileOptions options{.skipped_passes = {"FoldBoundConditions"}};
+  if (spec.plan().empty()) RestoreUnmatchedQueries(saved, options, plan);
+  options.keeps_earlier_aggregate_forms = true;
+  if (PrecedesThirdRelease(spec)) RestoreUnmatchedQueries(saved, options, plan);
 }
 
 }  // namespace lockstep

@@ -1,0 +1,234 @@
+#include "plan/connector_traits.h"
+#include "sql/refusals/refusal_rules.h"
+#include "sql/refusals/required_columns.h"
+#include "sql/relation/constant_columns.h"
+
+// Operators that only one of the planners removes. With the operator, late rows are dropped or equal keys are merged.
+namespace lockstep {
+namespace {
+
+// Whether Flink takes some columns for a unique key.
+struct Uniqueness {
+  bool is_assumed = false;
+  std::string rewrite;  // Set if the key can repeat all the same.
+};
+
+Uniqueness FindUniqueness(const Relation& relation, const std::set<int>& columns);
+
+std::set<int> SelectColumnRange(const std::set<int>& columns, int begin, int end) {
+  std::set<int> selected_columns;
+  for (const int column : columns) {
+    if (column >= begin && column < end) selected_columns.insert(column - begin);
+  }
+  return selected_columns;
+}
+
+void InsertPlainColumn(const ExpressionPtr& value, std::set<int>& columns) {
+  const ExpressionPtr materialized = FindMaterializedColumn(*value);
+  if (materialized || IsColumn(*value)) columns.insert((materialized ? materialized : value)->column_index);
+}
+
+// Returns the columns of both inputs that the join equates with a value of the other.
+std::set<int> CollectJoinKeys(const Relation& relation) {
+  std::set<int> columns;
+  for (const ExpressionPtr& conjunct : std::get<JoinRelation>(relation.operation).conjuncts) {
+    if (conjunct->function_name != "=" && conjunct->function_name != "IS NOT DISTINCT FROM") continue;
+    for (const ExpressionPtr& operand : conjunct->arguments) InsertPlainColumn(operand, columns);
+  }
+  return columns;
+}
+
+Uniqueness FindInputUniqueness(const Relation& join, size_t side, const std::set<int>& columns) {
+  const int begin = side == 0 ? 0 : join.inputs[0]->column_count();
+  return FindUniqueness(*join.inputs[side],
+                        SelectColumnRange(columns, begin, begin + join.inputs[side]->column_count()));
+}
+
+Uniqueness FindScanUniqueness(const ScanRelation& scan, const std::set<int>& columns) {
+  const auto is_included = [&](int index) {
+    return std::ranges::any_of(columns, [&](int column) { return scan.stored_indexes[column] == index; });
+  };
+  if (scan.primary_key.empty() || scan.table->watermark || !std::ranges::all_of(scan.primary_key, is_included))
+    return {};
+  if (GetConnectorTraits(*scan.table).upserts_rows) return {true};
+  return {true, fmt::format("declare the table '{}' without its PRIMARY KEY", scan.table->name)};
+}
+
+Uniqueness FindAggregateUniqueness(const Relation& relation, const AggregateRelation& aggregate,
+                                   const std::set<int>& columns) {
+  const std::set<int> constant_inputs = FindPossiblyConstantColumns(*relation.inputs[0]);
+  for (int key = 0; key < std::ssize(aggregate.keys); ++key) {
+    if (!columns.contains(key) && !IsConstantExpression(*aggregate.keys[key], constant_inputs)) return {};
+  }
+  if (!aggregate.legacy_time) return {true};
+  const int start_column = relation.column_count() - 3;
+  if (columns.upper_bound(start_column) != columns.end()) return {true};
+  if (!columns.contains(start_column)) return {};
+  return {true, aggregate.legacy_window.kind == WindowKind::kSession ? "group by SESSION_END instead of SESSION_START, "
+                                                                       "or select COUNT(*) as well"
+                                                                     : ""};
+}
+
+Uniqueness FindJoinUniqueness(const Relation& relation, const JoinRelation& join, const std::set<int>& columns) {
+  if (!OutputsRightSide(join.type)) return FindUniqueness(*relation.inputs[0], columns);
+  if (join.temporal || columns.empty()) return {};
+  // An input without any of the columns must have one row for each key of the join.
+  const int left_column_count = relation.inputs[0]->column_count();
+  const bool has_left = *columns.begin() < left_column_count;
+  const bool has_right = *columns.rbegin() >= left_column_count;
+  const Uniqueness left = FindInputUniqueness(relation, 0, has_left ? columns : CollectJoinKeys(relation));
+  const Uniqueness right = FindInputUniqueness(relation, 1, has_right ? columns : CollectJoinKeys(relation));
+  if (!left.is_assumed || !right.is_assumed) return {};
+  return left.rewrite.empty() ? right : left;
+}
+
+// Follows FlinkRelMdColumnUniqueness, at the time when a ROW_NUMBER is still an OVER aggregate.
+Uniqueness FindUniqueness(const Relation& relation, const std::set<int>& columns) {
+  const RelationOperation& operation = relation.operation;
+  if (const auto* scan = std::get_if<ScanRelation>(&operation)) return FindScanUniqueness(*scan, columns);
+  if (const auto* join = std::get_if<JoinRelation>(&operation)) return FindJoinUniqueness(relation, *join, columns);
+  if (const auto* aggregate = std::get_if<AggregateRelation>(&operation))
+    return FindAggregateUniqueness(relation, *aggregate, columns);
+  const Relation& input = *relation.inputs[0];
+  if (const auto* project = std::get_if<ProjectRelation>(&operation)) {
+    std::set<int> input_columns;
+    for (const int column : columns) InsertPlainColumn(project->expressions[column], input_columns);
+    return FindUniqueness(input, input_columns);
+  }
+  const bool keeps_rows = std::holds_alternative<FilterRelation>(operation) ||
+                          std::holds_alternative<RankRelation>(operation) ||
+                          std::holds_alternative<OverRelation>(operation);
+  return keeps_rows ? FindUniqueness(input, SelectColumnRange(columns, 0, input.column_count())) : Uniqueness{};
+}
+
+bool PadsOneSide(const Relation& relation) {
+  const auto* join = std::get_if<JoinRelation>(&relation.operation);
+  return join != nullptr && (join->type == JoinType::kLeft || join->type == JoinType::kRight);
+}
+
+// Adds the outer joins that feed an aggregate to which repeated rows make no difference.
+void CollectJoinsBelowDistinct(const Relation& relation, bool ignores_duplicates, std::set<const Relation*>& joins) {
+  const RelationOperation& operation = relation.operation;
+  if (const auto* aggregate = std::get_if<AggregateRelation>(&operation)) {
+    ignores_duplicates = !aggregate->legacy_time && std::ranges::all_of(aggregate->terms, &AggregateTerm::is_distinct);
+  } else if (PadsOneSide(relation)) {
+    if (ignores_duplicates) joins.insert(&relation);
+  } else if (!std::holds_alternative<ProjectRelation>(operation) &&
+             !std::holds_alternative<FilterRelation>(operation)) {
+    ignores_duplicates = false;
+  }
+  for (const RelationPtr& input : relation.inputs) CollectJoinsBelowDistinct(*input, ignores_duplicates, joins);
+}
+
+bool IsSameLocation(const Relation& left, const Relation& right) {
+  return left.location.line == right.location.line && left.location.column == right.location.column;
+}
+
+// Whether `query` has an unbounded ROW_NUMBER at the location of `relation`.
+bool HasUnboundedRankAt(const Relation& query, const Relation& relation) {
+  const auto* rank = std::get_if<RankRelation>(&query.operation);
+  return (rank != nullptr && rank->last_rank == RankRelation::kUnbounded && IsSameLocation(query, relation)) ||
+         std::ranges::any_of(query.inputs,
+                             [&](const RelationPtr& input) { return HasUnboundedRankAt(*input, relation); });
+}
+
+bool IsRank(const Relation& relation) { return std::holds_alternative<RankRelation>(relation.operation); }
+
+bool HasOverResult(const Relation& relation, const std::set<int>& columns) {
+  return columns.lower_bound(relation.inputs[0]->column_count()) != columns.end();
+}
+
+// Adds the relations with OVER that survive the merge of adjacent select lists, after which Flink removes none.
+// `columns` are the outputs of `relation` that those lists read.
+void CollectRetainedOverCalls(const Relation& relation, const std::set<int>& columns,
+                              std::set<const Relation*>& calls) {
+  if ((IsRank(relation) || std::holds_alternative<OverRelation>(relation.operation)) &&
+      HasOverResult(relation, columns))
+    calls.insert(&relation);
+  RelationOperation operation = relation.operation;
+  const auto* project = std::get_if<ProjectRelation>(&operation);
+  const bool is_merged = project != nullptr && !project->feeds_over;
+  for (const RelationPtr& input : relation.inputs) {
+    Expressions values;
+    if (is_merged) {
+      for (const int column : columns) values.push_back(project->expressions[column]);
+    } else if (std::holds_alternative<AggregateRelation>(operation)) {
+      for (const ExpressionPtr* value : CollectExpressions(operation)) values.push_back(*value);
+    } else {
+      values = MakeIdentityProjection(*input).expressions;
+    }
+    std::set<int> input_columns;
+    for (const ExpressionPtr& value : values)
+      std::ranges::copy(CollectColumns(*value), std::inserter(input_columns, input_columns.end()));
+    CollectRetainedOverCalls(*input, input_columns, calls);
+  }
+}
+
+}  // namespace
+
+Refusals FindUnusedOverCalls(const Relation& query, const Relation& filtered_query) {
+  std::set<int> outputs;
+  for (int column = 0; column < query.column_count(); ++column) outputs.insert(column);
+  std::set<const Relation*> calls;
+  CollectRetainedOverCalls(query, outputs, calls);
+  std::erase_if(calls,
+                [&](const Relation* call) { return IsRank(*call) && !HasUnboundedRankAt(filtered_query, *call); });
+  Refusals refusals;
+  const auto check_outputs = [&](const Relation& relation, const std::set<int>& columns) {
+    if (!refusals.empty() || HasOverResult(relation, columns)) return;
+    refusals.push_back(
+        {relation.location,
+         fmt::format("no output depends on this {}, so Flink's optimizer decides whether its operator runs and drops "
+                     "late rows; remove it, or read its view through a subquery that selects only the other columns",
+                     IsRank(relation) ? "ROW_NUMBER" : "aggregate with OVER")});
+  };
+  const auto is_target = [&](const Relation& relation) { return calls.contains(&relation); };
+  RequiredColumnTracer(is_target, check_outputs).TraceQuery(query);
+  return refusals;
+}
+
+Refusals FindRemovableJoins(const Relation& query) {
+  std::set<const Relation*> joins_below_distinct;
+  CollectJoinsBelowDistinct(query, /*ignores_duplicates=*/false, joins_below_distinct);
+  const auto find_padded_side = [](const Relation& relation) -> size_t {
+    return PadsRightSide(std::get<JoinRelation>(relation.operation).type) ? 1 : 0;
+  };
+  const auto is_target = [&](const Relation& relation) {
+    return joins_below_distinct.contains(&relation) ||
+           (PadsOneSide(relation) && !std::get<JoinRelation>(relation.operation).temporal &&
+            FindInputUniqueness(relation, find_padded_side(relation), CollectJoinKeys(relation)).is_assumed);
+  };
+  Refusals refusals;
+  const auto check_outputs = [&](const Relation& relation, const std::set<int>& columns) {
+    const bool pads_right = find_padded_side(relation) == 1;
+    const auto is_padded = [&](int column) { return pads_right == (column >= relation.inputs[0]->column_count()); };
+    if (!refusals.empty() || std::ranges::any_of(columns, is_padded)) return;
+    refusals.push_back({relation.location,
+                        fmt::format("no output depends on the {} input of this outer join, so Flink's optimizer may "
+                                    "remove the join and keep its late rows; remove it, or use a column of that input",
+                                    pads_right ? "right" : "left")});
+  };
+  RequiredColumnTracer(is_target, check_outputs).TraceQuery(query);
+  return refusals;
+}
+
+Refusals FindRemovableAggregates(const Relation& query) {
+  Refusals refusals;
+  for (const RelationPtr& input : query.inputs)
+    std::ranges::move(FindRemovableAggregates(*input), std::back_inserter(refusals));
+  const auto* aggregate = std::get_if<AggregateRelation>(&query.operation);
+  if (aggregate == nullptr || aggregate->legacy_time || aggregate->terms.empty() ||
+      !std::ranges::all_of(aggregate->terms, &AggregateTerm::IsIdentityForOneRow)) {
+    return refusals;
+  }
+  std::set<int> key_columns;
+  for (const ExpressionPtr& key : aggregate->keys) InsertPlainColumn(key, key_columns);
+  if (const std::string rewrite = FindUniqueness(*query.inputs[0], key_columns).rewrite; !rewrite.empty()) {
+    refusals.push_back({query.location, fmt::format("Flink takes the keys of this aggregation for unique and removes "
+                                                    "it, so a key that repeats has the values of its last row; {}",
+                                                    rewrite)});
+  }
+  return refusals;
+}
+
+}  // namespace lockstep
