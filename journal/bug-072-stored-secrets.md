@@ -18,3 +18,7 @@ told from data. `http://user:123/abc@host` reads as a port and a path.
 
 **Test.** `Secrets.EverySpellingThatTheParserReadsIsRefused`, `Secrets.StoredSqlHasNoCommentsAndKeepsLocations`, and
 `test_secret_in_other_syntax_or_in_a_comment_is_not_stored` in `tests/integration/security/test_cluster_security.py`.
+
+**No fix exists for the rest.** A job's tables accept only known option keys, so an unknown one can occur only in a setting or in a table that no query uses. Refusing those would refuse the shared DDL files that Flink accepts.
+Blanking them would change the stored SQL, from which users edit a job, and still leave the secret in `properties.client.id` or in a literal, which the job needs in order to run. Two jobs with the same text
+can differ only in whether their author regards it as secret, so no rule can store one and refuse the other. `test_secret_under_an_unsuspicious_key_is_not_stored` is expected to fail.

@@ -122,3 +122,18 @@ while its checkpoint is still unconfirmed, so it never happens after a clean sto
 
 **Tests.** `test_partial_commit_is_completed_after_the_abort_marker_has_expired` and `test_committed_rows_whose_keys_were_overwritten_are_not_published_again`
 fail with 6cdd2df. The abort must raise the epoch: otherwise the cleaner keeps the ABORT of the still active producer.
+
+## After retention has deleted the range
+
+The second pair is not always equal: the log's end offset remains. The real coordinator's ABORT reaches every partition, so a partition that the deposed one has committed has two control batches, and an aborted
+one has one. If the end offset is exactly one beyond the range's records, and the transaction is known to be torn, the takeover sends the range again.
+
+An ABORT after the progress marker does not prove that by itself, since it may end the next transaction. A coordinator's abort of that one has an epoch two ahead. The publisher's own abort of it has the same epoch as a
+tear, so the publisher now repeats its takeover record first. Intents of earlier releases, which did not, are recognized by their missing producer id (bug 413).
+
+**Cost.** One more write before a rejected row fails the job.
+
+**No fix exists for the rest.** If another producer or writer has appended to the partition, an aborted range and one more foreign record leave the same offsets as a committed range, and nothing else of either remains.
+Sending the rows would repeat them in one history, and not sending them loses them in the other. The takeover follows the marker there, and also if the marker topic's ABORT is compacted.
+
+**Tests.** `test_partial_commit_is_completed_after_retention_has_deleted_the_aborted_rows`, whose case `other_producer` is an expected failure, and `test_abort_of_a_rejected_transaction_does_not_repeat_the_previous_one`.

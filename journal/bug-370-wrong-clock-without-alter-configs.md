@@ -22,7 +22,10 @@ again, so a corrected clock ends the estimate. If no timestamp is accepted, the 
 
 The search was first rejected for its dozens of writes. They happen once for each sink on the one node whose alternative is a failed job.
 
-**What remains.** The marker topic shows nothing if it accepts the node's time. A stricter limit on the output topic, or a clock that is behind
-`message.timestamp.before.max.ms`, still fails the job, and `docs/kafka.md` says so.
+**The redesign.** The search saw nothing if the marker topic accepted the node's time. A clock that was behind then failed the job on a stricter output topic, or gave rows timestamps that retention deletes early.
+But a broker stamps each control batch itself, whatever the topic's timestamp type. So `MeasureBrokerTime` aborts an empty transaction on the marker topic and reads that timestamp. It replaces the search, needs no
+limit and no DescribeConfigs, and runs whenever a write has returned no append time and the last sample is 10 minutes old.
 
-**Test.** The case `CreateTime` of `test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs` in `tests/integration/cluster/test_wrong_node_clock.py`.
+**Cost.** Only without `LogAppendTime`: about seven requests and one transactional id, `PREFIX-clock-RANDOM`, for each sink and node in that interval.
+
+**Tests.** `test_node_whose_clock_is_behind_does_not_fail_a_kafka_sink_without_alter_configs`, and the case `CreateTime` of `test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs` in `tests/integration/cluster/test_wrong_node_clock.py`.

@@ -24,3 +24,15 @@ rows only if Kafka has also committed this very transaction in part.
 **Result.** With 40 sinks on 3 nodes, one run took 163 CPU-ms for each checkpoint with 9 keys in each topic, and 160 with 8,010.
 
 **Tests.** The last two of `tests/integration/kafka_sinks/test_kafka_writers.py`.
+
+## The delayed intent
+
+A proxy held one intent while the job was killed at eight further commits, and then sent it. After a compaction, the rows of the two committed partitions were repeated.
+
+**Fix.** The intent is now an idempotent write of the transaction's producer and epoch, still outside the transaction, and the progress marker has the next sequence number. The marker partition is already in the transaction,
+so whoever ends that for a stale publisher writes an ABORT with a later epoch there, and the broker rejects the delayed write. Kafka permits it because the partition has no transactional record of that epoch yet
+(`ProducerAppendInfo`). Redpanda's source passes such a batch to its idempotent path; it was not tried there.
+
+**Cost.** No further request. The slots stay, because a broker forgets an unused producer id after `producer.id.expiration.ms`, and earlier releases write no id.
+
+**Test.** `test_delayed_intent_of_a_fenced_publisher_is_rejected` in `tests/integration/kafka_sinks/test_compacted_partial_commit.py`.

@@ -151,7 +151,9 @@ void RefuseLiteralSecrets(std::string_view sql) {
 
 void RefuseSecretOption(std::string_view key, std::string_view value, SqlLocation location) {
   bool has_secret = IsSecretKey(key) && HasLiteralCredential(key, {value.data(), value.size()});
-  has_secret |= value.find("://") != std::string_view::npos && HasLiteralUrlParameter(value);
+  // A reference can hold the start of a URL, and that of JDBC needs no slashes.
+  const bool is_url = key.ends_with("url") || value.find("://") != std::string_view::npos;
+  has_secret |= is_url && HasLiteralUrlParameter(value);
   for (const re2::StringPiece password : ListUrlPasswords(value))
     has_secret |= HasLiteralCredential("password", password);
   if (has_secret) RefuseSecret(location, fmt::format("option '{}'", key));

@@ -120,16 +120,22 @@ void ReadUrl(OptionReader& options, JdbcOptions& jdbc) {
 
 }  // namespace
 
-JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role) {
+JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role,
+                            const std::filesystem::path& working_directory) {
   const TableDefinition& table = options.table();
   JdbcOptions jdbc{.table_name = options.GetRequiredString("table-name"), .columns = table.physical_columns};
   jdbc.description = fmt::format("PostgreSQL table '{}' of {} `{}`", jdbc.table_name, role, table.name);
   ReadUrl(options, jdbc);
+  for (auto& [keyword, value] : jdbc.endpoint.parameters) {
+    const bool is_path = keyword == "sslcert" || keyword == "sslkey" || (keyword == "sslrootcert" && value != "system");
+    if (is_path && !value.empty()) value = working_directory / value;
+  }
   // As in the JDBC driver, the URL takes precedence.
   if (const auto user = options.FindString("username")) jdbc.endpoint.parameters.try_emplace("user", *user);
   if (const auto password = options.FindString("password")) jdbc.endpoint.parameters.try_emplace("password", *password);
-  jdbc.endpoint.reload_secrets =
-      CreateSecretReloader(table, [](OptionReader& current) { return ReadJdbcOptions(current, "").endpoint; });
+  jdbc.endpoint.reload_secrets = CreateSecretReloader(table, [working_directory](OptionReader& current) {
+    return ReadJdbcOptions(current, "", working_directory).endpoint;
+  });
   options.GetChoice("driver", {"org.postgresql.Driver"});
   options.GetDurationMs("connection.max-retry-timeout", 0);
   jdbc.pushes_filters =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,7 @@ struct JdbcOptions {
 };
 
 // `role` is "source" or "sink". Throws PlanError. Performs no I/O.
-JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role);
+JdbcOptions ReadJdbcOptions(OptionReader& options, std::string_view role,
+                            const std::filesystem::path& working_directory);
 
 }  // namespace lockstep

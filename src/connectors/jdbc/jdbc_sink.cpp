@@ -34,8 +34,9 @@ class PrimaryKeyPartitioner final : public SinkPartitioner {
   const std::vector<int> key_columns_;
 };
 
-JdbcSinkOptions ReadSinkOptions(OptionReader& options) {
-  JdbcSinkOptions sink{ReadJdbcOptions(options, "sink"),
+JdbcSinkOptions ReadSinkOptions(const ConnectorContext& context) {
+  OptionReader& options = context.options;
+  JdbcSinkOptions sink{ReadJdbcOptions(options, "sink", context.working_directory),
                        options.FindString("sink.marker-table").value_or("_lockstep_markers"),
                        options.table().table_index};
   // With the suffix of the unit table, the name must fit into PostgreSQL's 63 bytes.
@@ -69,7 +70,7 @@ std::string DescribeStagedLayout(const JdbcSinkOptions& sink) {
 }  // namespace
 
 std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context) {
-  const auto options = std::make_shared<const JdbcSinkOptions>(ReadSinkOptions(context.options));
+  const auto options = std::make_shared<const JdbcSinkOptions>(ReadSinkOptions(context));
   SinkProperties properties{.reads_declared_columns = true, .staged_layout = DescribeStagedLayout(*options)};
   if (!options->key_columns.empty()) {
     properties.partitioner = std::make_shared<PrimaryKeyPartitioner>(options->key_columns);

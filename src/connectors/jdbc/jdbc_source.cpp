@@ -107,7 +107,7 @@ class JdbcSource final : public Source {
  public:
   explicit JdbcSource(const ConnectorContext& context)
       : table_(context.table),
-        options_(ReadJdbcOptions(context.options, "source")),
+        options_(ReadJdbcOptions(context.options, "source", context.working_directory)),
         scan_condition_(ReadScanCondition(context.options)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kInherited)),
         skips_(ReadSnapshotSkips(context.options)),
@@ -159,7 +159,9 @@ class JdbcSource final : public Source {
     if (!table_->event_time) return "";
     std::vector<std::string> keys;
     ReplaceColumns(table_->event_time, [&](const Expression& column) {
-      keys.push_back(table.columns.at(column.column_index).name);
+      // A STRING can be of a type without an order, such as json.
+      const std::string& name = table.columns.at(column.column_index).name;
+      keys.push_back(column.type.kind == TypeKind::kString ? name + R"(::text COLLATE "C")" : name);
       return MakeColumnReference(column.column_index, column.type);
     });
     for (const PostgresColumn& column : table.columns) keys.push_back(column.name + R"(::text COLLATE "C")");

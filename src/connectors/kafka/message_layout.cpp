@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "formats/avro/avro_format.h"
 #include "formats/json/debezium_format.h"
 #include "formats/protobuf/protobuf_format.h"
 
@@ -25,6 +26,7 @@ std::shared_ptr<const Format> CreateMessageFormat(const std::string& name, std::
                                                   const Schema& schema, OptionReader& options,
                                                   const std::filesystem::path& working_directory) {
   const std::string option_prefix = fmt::format("{}{}.", part_prefix, name);
+  if (name == "avro-confluent") return CreateConfluentAvroFormat(option_prefix, schema, options, working_directory);
   return name == "protobuf" ? CreateProtobufFormat(option_prefix, schema, options, working_directory)
                             : CreateFormat(name, option_prefix, schema, options);
 }

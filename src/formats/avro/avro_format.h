@@ -1,13 +1,17 @@
 #pragma once
 
+#include <filesystem>
+
 #include "formats/format.h"
 
 namespace lockstep {
 
-// As CreateFormat, for Flink's 'avro' and 'avro-confluent'. Files are Avro containers.
+// As CreateFormat, for Flink's 'avro' and 'avro-confluent'. Files are Avro containers. The relative paths of the
+// registry's stores start at `working_directory`.
 std::shared_ptr<const Format> CreateAvroFormat(const std::string& option_prefix, const Schema& schema,
                                                OptionReader& options);
 std::shared_ptr<const Format> CreateConfluentAvroFormat(const std::string& option_prefix, const Schema& schema,
-                                                        OptionReader& options);
+                                                        OptionReader& options,
+                                                        const std::filesystem::path& working_directory = {});
 
 }  // namespace lockstep

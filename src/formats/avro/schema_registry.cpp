@@ -22,12 +22,17 @@ nlohmann::json FindMember(const std::string& body, const char* name) {
   return json.is_object() && json.contains(name) && json[name].is_primitive() ? json[name] : nlohmann::json();
 }
 
-HttpRequestOptions ReadRequestOptions(const std::string& option_prefix, OptionReader& options) {
+HttpRequestOptions ReadRequestOptions(const std::string& option_prefix, const std::filesystem::path& working_directory,
+                                      OptionReader& options) {
+  const auto find_path = [&](const char* name) {
+    const std::optional<std::string> path = options.FindString(option_prefix + name);
+    return path && !path->empty() ? std::optional((working_directory / *path).string()) : path;
+  };
   return {.content_type = "application/vnd.schemaregistry.v1+json",
           .user_info = options.FindString(option_prefix + "basic-auth.user-info"),
           .bearer_token = options.FindString(option_prefix + "bearer-auth.token"),
-          .truststore_path = options.FindString(option_prefix + "ssl.truststore.location"),
-          .keystore_path = options.FindString(option_prefix + "ssl.keystore.location"),
+          .truststore_path = find_path("ssl.truststore.location"),
+          .keystore_path = find_path("ssl.keystore.location"),
           .keystore_password = options.FindString(option_prefix + "ssl.keystore.password")};
 }
 
@@ -40,10 +45,12 @@ std::optional<std::string> FindRegistryOption(const std::string& option_prefix, 
   return value ? value : older_value;
 }
 
-SchemaRegistry::SchemaRegistry(const std::string& option_prefix, OptionReader& options)
+SchemaRegistry::SchemaRegistry(const std::string& option_prefix, OptionReader& options,
+                               const std::filesystem::path& working_directory)
     : table_name_(options.table().name),
-      request_(ReadRequestOptions(option_prefix, options)),
-      reload_secrets_(CreateSecretReloader(options.table(), std::bind_front(ReadRequestOptions, option_prefix))) {
+      request_(ReadRequestOptions(option_prefix, working_directory, options)),
+      reload_secrets_(CreateSecretReloader(options.table(),
+                                           std::bind_front(ReadRequestOptions, option_prefix, working_directory))) {
   const std::optional<std::string> url_list = FindRegistryOption(option_prefix, "url", options);
   urls_ = absl::StrSplit(url_list ? *url_list : options.GetRequiredString(option_prefix + "url"), ',');
   for (std::string& url : urls_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
@@ -21,7 +22,8 @@ namespace lockstep {
 class SchemaRegistry {
  public:
   // Reads the options that start with `option_prefix`. Throws PlanError. Performs no I/O.
-  SchemaRegistry(const std::string& option_prefix, OptionReader& options);
+  SchemaRegistry(const std::string& option_prefix, OptionReader& options,
+                 const std::filesystem::path& working_directory);
 
   // The result lives as long as the registry. Throws MalformedError if the id is unknown or not a valid Avro schema.
   const AvroSchema& FetchSchema(int32_t schema_id);

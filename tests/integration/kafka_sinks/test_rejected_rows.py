@@ -7,7 +7,6 @@ import pytest
 from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, consume_ids, create_topic, get_table_options, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 
 pytestmark = pytest.mark.xdist_group("rejected_rows")
@@ -98,7 +97,6 @@ def test_a_failed_attempt_leaves_no_parts(kafka, driver, tmp_path):
     assert list_parts(tmp_path) == []
 
 
-@mark_known_bug(609, is_deterministic=False)
 def test_an_added_filter_gets_past_a_row_with_a_far_future_timestamp(kafka, driver, tmp_path):
     topic, output_topic = create_topic(driver), create_topic(driver)
     driver.produce(topic, [make_message(0), make_message(1, created="2999-01-01 00:00:00"), make_message(2)])

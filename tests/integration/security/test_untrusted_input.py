@@ -9,7 +9,7 @@ import subprocess
 import threading
 
 import pytest
-from cluster_client import start_cluster, wait_for_nodes
+from cluster_client import start_cluster, start_node, wait_for_nodes
 from kafka_cluster import create_certificate
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, write_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
@@ -87,6 +87,22 @@ def test_the_trust_store_of_a_registry_replaces_the_authorities_of_the_system(
         "avro-confluent.ssl.truststore.location": tmp_path / f"{authority}.crt",
     }
     check_trust(write_job(tmp_path, FILE_SOURCE, sink), server, authority == "public")
+
+
+def test_the_trust_store_of_a_registry_starts_at_the_directory_of_the_job(server, kafka, driver, tmp_path):
+    (tmp_path / "events.json").write_text('{"id": 1}\n')
+    sink = get_table_options(kafka, create_topic(driver)) | {
+        "format": "avro-confluent",
+        "avro-confluent.url": f"https://127.0.0.1:{server.server_port}",
+        "avro-confluent.ssl.truststore.location": "public.crt",
+    }
+    write_job(tmp_path, FILE_SOURCE, sink)
+    store = ("--store", tmp_path / "store")
+    (tmp_path / "node").mkdir()
+    with start_node(tmp_path / "node", *store):
+        wait_for_nodes(tmp_path, 1, *store)
+        result = run_lockstep(tmp_path, "submit", "job.sql", "--wait", *store, expected_status=FAILED_STATUS)
+    assert "HTTP status 403" in result.stderr
 
 
 def test_a_record_neither_controls_the_terminal_nor_forges_a_log_line(tmp_path):

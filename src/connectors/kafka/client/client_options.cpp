@@ -139,6 +139,11 @@ TlsOptions ReadTlsOptions(OptionReader& options, const std::filesystem::path& wo
   const auto get_text = [&](const std::string& name) {
     return options.FindString("properties.ssl." + name).value_or("");
   };
+  // An unset variable must not select the system's authorities.
+  for (const char* key : {"properties.ssl.truststore.certificates", "properties.ssl.truststore.location"}) {
+    if (options.FindString(key) == "")
+      options.RefuseOption(key, "it is empty; remove it to trust the system's authorities");
+  }
   TlsOptions tls;
   tls.trust_store = ReadKeyStoreOptions(options, "properties.ssl.truststore.", working_directory);
   tls.trust_store.pem_text = get_text("truststore.certificates");

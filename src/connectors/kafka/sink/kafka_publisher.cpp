@@ -32,7 +32,9 @@ class KafkaPublisher final : public SinkPublisher {
       }
     } catch (const RejectedBatchError& error) {
       if (!producer_) throw;
-      coordinator_->Abort(*std::exchange(producer_, std::nullopt));
+      const ProducerIdentity producer = *std::exchange(producer_, std::nullopt);
+      commit_log_->RecordTakeover(options_.shard_index, markers_);
+      coordinator_->Abort(producer);
       sink_options_->validator->ExplainRejection(unit, error.what());
     } catch (...) {
       producer_.reset();
@@ -87,8 +89,9 @@ class KafkaPublisher final : public SinkPublisher {
     }
     const auto partition_count = static_cast<int32_t>(unit.partition_count != 0 ? unit.partition_count : current_count);
     const bool is_fixed = sink_options_->partitioner->is_fixed();
+    const int32_t rotation = options_.shard_index % partition_count + (is_fixed ? 0 : producer_->epoch);
     return {.partition_count = partition_count,
-            .first_partition = (options_.shard_index + (is_fixed ? 0 : producer_->epoch)) % partition_count,
+            .first_partition = sink_options_->partitioner->has_one_partition() ? 0 : rotation % partition_count,
             .is_fixed = is_fixed,
             .sticky_size = sink_options_->GetBatchSizeLimit()};
   }

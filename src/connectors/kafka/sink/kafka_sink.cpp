@@ -8,6 +8,7 @@
 #include "connectors/kafka/sink/completeness_writer.h"
 #include "connectors/kafka/sink/kafka_publisher.h"
 #include "connectors/kafka/sink/kafka_sink_reader.h"
+#include "connectors/kafka/sink/marker_topic.h"
 #include "connectors/kafka/sink/staged_messages.h"
 
 namespace lockstep {
@@ -78,7 +79,12 @@ class KafkaCommitter final : public SinkCommitter, public ExternalSchemaUser {
   }
 
   void ValidateStaged(std::string_view staged_bytes) const override {
-    options_->validator->ValidateStaged(staged_bytes);
+    options_->validator->ValidateStaged(staged_bytes, [this] {
+      KafkaClient client(options_->connection_context);
+      MarkerLog(client, OpenMarkerTopic(client, options_->marker_topic, /*output_topic=*/nullptr),
+                *options_->broker_clock, options_->transactional_id_prefix)
+          .WriteBarrier();
+    });
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {

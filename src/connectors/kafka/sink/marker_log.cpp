@@ -1,12 +1,7 @@
 #include "connectors/kafka/sink/marker_log.h"
 
-#include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
-
-#include <numeric>
-
 #include "connectors/kafka/client/offsets.h"
-#include "connectors/kafka/client/topic_settings.h"
+#include "connectors/kafka/sink/broker_time.h"
 #include "connectors/kafka/sink/uncommitted_fetch.h"
 #include "connectors/sink_errors.h"
 
@@ -14,24 +9,12 @@ namespace lockstep {
 namespace {
 
 constexpr char kBarrierKey[] = "barrier";
-constexpr int64_t kEstimatePrecisionMs = 500;
-
-std::string EncodeBatch(const std::string& key, const nlohmann::json& value, int64_t timestamp_ms,
-                        ProducerIdentity producer) {
-  std::string body;
-  AppendNullableBytes(key, body);
-  AppendNullableBytes(value.dump(), body);
-  body.push_back(/*header count*/ 0);
-  RecordBatchBuilder builder;
-  builder.AddRecord(timestamp_ms, body);
-  return builder.Finish(KafkaCodec::kNone, producer, 0);
-}
 
 }  // namespace
 
 bool MarkerSnapshot::MayHaveAbortAfter(const Marker& marker) const {
-  const auto abort = last_abort_offsets.find(marker.producer.id);
-  return last_compacted_offset > marker.offset || (abort != last_abort_offsets.end() && abort->second > marker.offset);
+  const auto abort = last_aborts.find(marker.producer.id);
+  return last_compacted_offset > marker.offset || (abort != last_aborts.end() && abort->second.offset > marker.offset);
 }
 
 // Applies each transaction's records at its commit marker.
@@ -46,7 +29,8 @@ class MarkerScanner {
       auto transaction = open_transactions_.extract(batch.producer_id());
       const std::optional<bool> is_commit = batch.ReadCommitDecision();
       if (transaction && is_commit == true) Apply(std::move(transaction.mapped()));
-      if (is_commit == false) snapshot_.last_abort_offsets[batch.producer_id()] = batch.base_offset();
+      if (is_commit == false)
+        snapshot_.last_aborts[batch.producer_id()] = {batch.base_offset(), batch.producer_epoch()};
     } else if (batch.is_transactional()) {
       // A transaction has one batch here.
       open_transactions_[batch.producer_id()] = ParseRecords(batch);
@@ -97,7 +81,7 @@ class MarkerScanner {
     }
   }
 
-  // Nothing fences a write outside a transaction, so that of an earlier takeover can arrive after a later one's.
+  // A write without a producer is not fenced, so that of an earlier takeover can arrive after a later one's.
   bool IsSuperseded(const std::string& key, const Marker& marker) const {
     const auto current = snapshot_.committed.find(key);
     return current != snapshot_.committed.end() && marker.value.contains("takeover_offset") &&
@@ -110,23 +94,37 @@ class MarkerScanner {
   std::map<int64_t, Entries> open_transactions_;  // By producer id.
 };
 
-MarkerLog::MarkerLog(KafkaClient& client, TopicMetadata topic, BrokerClock& broker_clock)
+MarkerLog::MarkerLog(KafkaClient& client, TopicMetadata topic, BrokerClock& broker_clock,
+                     std::string transactional_id_prefix)
     : client_(client),
       topic_(std::move(topic)),
       broker_clock_(broker_clock),
+      transactional_id_prefix_(std::move(transactional_id_prefix)),
       scanner_(std::make_unique<MarkerScanner>()) {}
 
 MarkerLog::~MarkerLog() = default;
 
-OutgoingBatch MarkerLog::MakeBatch(const std::string& key, const nlohmann::json& value, ProducerIdentity producer) {
-  return {&topic_, 0, EncodeBatch(key, value, broker_clock_.GetTimeMs(), producer)};
+OutgoingBatch MarkerLog::MakeBatch(const std::string& key, const nlohmann::json& value, ProducerIdentity producer,
+                                   int32_t sequence) {
+  std::string body;
+  AppendNullableBytes(key, body);
+  AppendNullableBytes(value.dump(), body);
+  body.push_back(/*header count*/ 0);
+  RecordBatchBuilder builder;
+  builder.AddRecord(broker_clock_.GetTimeMs(), body);
+  return {&topic_, 0, builder.Finish(KafkaCodec::kNone, producer, sequence)};
 }
 
-int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value) {
+int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value, ProducerIdentity producer) {
+  producer.has_transactions = false;
   try {
-    return WriteAtTime(key, value, broker_clock_.GetTimeMs());
+    return WriteOnce(key, value, producer);
+  } catch (const RejectedTimestampError&) {
+    MeasureBrokerTime(client_, topic_, transactional_id_prefix_, broker_clock_);
+  }
+  try {
+    return WriteOnce(key, value, producer);
   } catch (const RejectedTimestampError& error) {
-    if (EstimateBrokerTime()) return WriteAtTime(key, value, broker_clock_.GetTimeMs());
     throw JobError(
         "{}. This node's clock differs from the brokers'; correct it, or set message.timestamp.type=LogAppendTime on "
         "the marker topic '{}', and resume the job",
@@ -134,45 +132,15 @@ int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value) {
   }
 }
 
-bool MarkerLog::IsTimestampAccepted(int64_t timestamp_ms) {
-  try {
-    WriteAtTime(kBarrierKey, nlohmann::json::object(), timestamp_ms);
-    return true;
-  } catch (const RejectedTimestampError&) {
-    return false;
-  }
-}
+int64_t MarkerLog::WriteBarrier() { return Write(kBarrierKey, nlohmann::json::object()); }
 
-// No response has the brokers' time, but the latest timestamp that they accept is a known lead ahead of it.
-bool MarkerLog::EstimateBrokerTime() {
-  int64_t max_lead_ms = INT64_MAX;
-  for (const auto& [key, text] : DescribeTopicSettings(
-           client_, topic_.name, {"message.timestamp.after.max.ms", "message.timestamp.difference.max.ms"})) {
-    if (int64_t value = 0; absl::SimpleAtoi(text, &value)) max_lead_ms = std::min(max_lead_ms, value);
-  }
-  int64_t rejected_ms = GetKafkaTimestampNow();
-  if (max_lead_ms >= rejected_ms) return false;
-  int64_t accepted_ms = rejected_ms - kEstimatePrecisionMs;
-  for (int64_t step_ms = kEstimatePrecisionMs; !IsTimestampAccepted(accepted_ms); step_ms *= 2) {
-    rejected_ms = std::exchange(accepted_ms, accepted_ms - step_ms);
-    if (accepted_ms < max_lead_ms) return false;
-  }
-  while (rejected_ms - accepted_ms > kEstimatePrecisionMs) {
-    const int64_t middle_ms = std::midpoint(accepted_ms, rejected_ms);
-    (IsTimestampAccepted(middle_ms) ? accepted_ms : rejected_ms) = middle_ms;
-  }
-  broker_clock_.SetEstimatedTime(accepted_ms - max_lead_ms);
-  spdlog::warn("this node's clock is {} s ahead of the brokers of topic '{}', whose time it uses instead",
-               (GetKafkaTimestampNow() - broker_clock_.GetTimeMs()) / 1000, topic_.name);
-  return true;
-}
-
-int64_t MarkerLog::WriteAtTime(const std::string& key, const nlohmann::json& value, int64_t timestamp_ms) {
-  std::vector<OutgoingBatch> batches = {{&topic_, 0, EncodeBatch(key, value, timestamp_ms, {})}};
+int64_t MarkerLog::WriteOnce(const std::string& key, const nlohmann::json& value, ProducerIdentity producer) {
+  std::vector<OutgoingBatch> batches = {MakeBatch(key, value, producer)};
   const auto request_time = std::chrono::steady_clock::now();
   ProduceBatches(client_, "", batches);
-  broker_clock_.RecordAppendTime(batches.front().append_time_ms, request_time);
   has_retried_write_ |= batches.front().send_count > 1;
+  if (batches.front().append_time_ms >= 0) broker_clock_.RecordTime(batches.front().append_time_ms, request_time);
+  if (!broker_clock_.HasRecentSample()) MeasureBrokerTime(client_, topic_, transactional_id_prefix_, broker_clock_);
   return batches.front().base_offset;
 }
 
@@ -183,10 +151,8 @@ const MarkerSnapshot& MarkerLog::ReadFromStart() {
   if (std::exchange(has_started_read_, true)) {
     RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(client_, topic_); });
   }
-  // One of the clocks may have been corrected.
-  if (broker_clock_.HasEstimate() && IsTimestampAccepted(GetKafkaTimestampNow())) broker_clock_.SetEstimatedTime({});
   // A deposed leader can report an old high watermark, but cannot have a write acknowledged by every in-sync replica.
-  barrier_offset_ = Write(kBarrierKey, nlohmann::json::object());
+  barrier_offset_ = WriteBarrier();
   has_retried_write_ = false;
   return ReadUntil(barrier_offset_);
 }

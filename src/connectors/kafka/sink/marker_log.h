@@ -20,10 +20,15 @@ struct Marker {
   ProducerIdentity producer;
 };
 
+struct AbortMarker {
+  int64_t offset = 0;
+  int16_t epoch = 0;
+};
+
 struct MarkerSnapshot {
   std::map<std::string, Marker> committed;         // The last value of each key, unless that is `{}`.
   std::multimap<std::string, Marker> uncommitted;  // Of open transactions.
-  std::map<int64_t, int64_t> last_abort_offsets;   // By producer id.
+  std::map<int64_t, AbortMarker> last_aborts;      // By producer id.
   int64_t last_compacted_offset = -1;              // The greatest offset whose record is gone.
   int64_t barrier_offset = 0;                      // Of the last MarkerLog::ReadFromStart. Each call has another.
 
@@ -38,16 +43,21 @@ class MarkerScanner;
 class MarkerLog {
  public:
   // `client` and `broker_clock`, which each Write updates, must outlive the log.
-  MarkerLog(KafkaClient& client, TopicMetadata topic, BrokerClock& broker_clock);
+  MarkerLog(KafkaClient& client, TopicMetadata topic, BrokerClock& broker_clock, std::string transactional_id_prefix);
   ~MarkerLog();
 
   TopicMetadata& topic() { return topic_; }
 
   // Returns a batch for ProduceBatches, which is part of the transaction of `producer` if that has an id.
-  OutgoingBatch MakeBatch(const std::string& key, const nlohmann::json& value, ProducerIdentity producer);
+  OutgoingBatch MakeBatch(const std::string& key, const nlohmann::json& value, ProducerIdentity producer,
+                          int32_t sequence = 0);
 
-  // Writes outside a transaction, and returns the offset.
-  int64_t Write(const std::string& key, const nlohmann::json& value);
+  // Writes outside a transaction, and returns the offset. With a `producer`, it must be the first write of its epoch
+  // here, and the broker rejects it once it has seen a later epoch.
+  int64_t Write(const std::string& key, const nlohmann::json& value, ProducerIdentity producer = {});
+
+  // Like Write, for a record without a meaning.
+  int64_t WriteBarrier();
 
   // Whether a Write since the last ReadFromStart was sent twice, so that a delayed copy could replace a later value.
   bool has_retried_write() const { return has_retried_write_; }
@@ -64,14 +74,12 @@ class MarkerLog {
   const MarkerSnapshot& ReadUntil(int64_t end_offset);
 
  private:
-  int64_t WriteAtTime(const std::string& key, const nlohmann::json& value, int64_t timestamp_ms);
-  bool IsTimestampAccepted(int64_t timestamp_ms);
-  // For a topic that rejects the node's time. Returns whether it has found the brokers' time.
-  bool EstimateBrokerTime();
+  int64_t WriteOnce(const std::string& key, const nlohmann::json& value, ProducerIdentity producer);
 
   KafkaClient& client_;
   TopicMetadata topic_;
   BrokerClock& broker_clock_;
+  const std::string transactional_id_prefix_;
   std::unique_ptr<MarkerScanner> scanner_;
   int64_t next_offset_ = 0;
   int64_t barrier_offset_ = 0;

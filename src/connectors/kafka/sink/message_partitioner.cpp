@@ -33,7 +33,7 @@ std::string_view MessagePartitioner::GetFirstRow(std::string_view staged_bytes) 
 }
 
 std::optional<uint32_t> MessagePartitioner::ComputePartitionKey(std::string_view row, int node_index) const {
-  if (is_fixed_) return upserts_rows_ ? 0 : node_index;
+  if (is_fixed_) return has_one_partition() ? 0 : node_index;
   ByteReader reader(row);
   return HashMessageKey(ReadStagedMessage(reader).GetKey());
 }

@@ -17,6 +17,7 @@ class MessagePartitioner final : public SinkPartitioner {
   MessagePartitioner(bool is_fixed, bool upserts_rows) : is_fixed_(is_fixed), upserts_rows_(upserts_rows) {}
 
   bool is_fixed() const { return is_fixed_; }
+  bool has_one_partition() const { return is_fixed_ && upserts_rows_; }
   void SetPartitionCount(uint32_t partition_count) { partition_count_ = partition_count; }
 
   uint32_t GetPartitionCount() const override { return partition_count_; }

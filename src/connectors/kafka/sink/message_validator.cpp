@@ -64,12 +64,23 @@ void MessageValidator::PrefetchLimits() {
   connection_context_->pool().RunTableLookup([this] { GetLimits(false, kTopicPropagationTimeout); });
 }
 
-void MessageValidator::ValidateStaged(std::string_view staged_bytes) {
+void MessageValidator::ValidateStaged(std::string_view staged_bytes, const std::function<void()>& sample_broker_clock) {
   if (std::unique_lock lock(mutex_); prefetch_deadline_) {
     if (!limits_condition_.wait_until(lock, *prefetch_deadline_, [&] { return limits_.has_value(); })) return;
   }
-  if (!DescribeInvalidRows(staged_bytes, GetLimits(false))) return;
-  if (const auto description = DescribeInvalidRows(staged_bytes, GetLimits(true))) throw JobError("{}", *description);
+  if (!DescribeInvalidRows(staged_bytes, GetLimits(false), broker_clock_->GetTimeMs())) return;
+  try {
+    if (!broker_clock_->HasSample()) sample_broker_clock();
+  } catch (const std::runtime_error& error) {
+    spdlog::info("the timestamps of sink `{}` are not validated before their checkpoint: {}", table_name_,
+                 error.what());
+  }
+  if (const auto description = DescribeInvalidRows(staged_bytes, GetLimits(true), FindBrokerTime()))
+    throw JobError("{}", *description);
+}
+
+std::optional<int64_t> MessageValidator::FindBrokerTime() const {
+  return broker_clock_->HasSample() ? std::optional(broker_clock_->GetTimeMs()) : std::nullopt;
 }
 
 void MessageValidator::ExplainRejection(const OutputUnit& unit, std::string_view broker_error) {
@@ -79,7 +90,8 @@ void MessageValidator::ExplainRejection(const OutputUnit& unit, std::string_view
   std::pair<int64_t, std::string> latest_row(-1, "");
   for (const auto& load_segment : unit.segment_loaders) {
     const std::string segment = load_segment();
-    if (const auto description = DescribeInvalidRows(segment, limits, unit)) throw JobError("{}", *description);
+    if (const auto description = DescribeInvalidRows(segment, limits, FindBrokerTime(), unit))
+      throw JobError("{}", *description);
     for (ByteReader reader(segment); !reader.remaining().empty();) {
       const StagedMessage message = ReadUnitMessage(unit, reader);
       if (IsSkipped(message)) continue;
@@ -153,8 +165,8 @@ std::optional<std::string> MessageValidator::FindViolation(const StagedMessage& 
 
 std::optional<std::string> MessageValidator::DescribeInvalidRows(std::string_view staged_bytes,
                                                                  const TopicLimits& limits,
+                                                                 std::optional<int64_t> now_ms,
                                                                  const OutputUnit& unit) const {
-  const auto now_ms = broker_clock_->HasSample() ? std::optional(broker_clock_->GetTimeMs()) : std::nullopt;
   std::string first_cause;
   std::set<std::string> row_ids;
   for (ByteReader reader(staged_bytes); !reader.remaining().empty() && row_ids.size() < kMaxListedRowCount;) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -44,8 +45,9 @@ class MessageValidator {
   // As SinkCommitter::PrepareValidation.
   void PrefetchLimits();
 
-  // As SinkCommitter::ValidateStaged.
-  void ValidateStaged(std::string_view staged_bytes);
+  // As SinkCommitter::ValidateStaged. Only the brokers' time rejects a timestamp, so it calls `sample_broker_clock` if
+  // this node's would, and it has no sample.
+  void ValidateStaged(std::string_view staged_bytes, const std::function<void()>& sample_broker_clock);
 
   // Throws a JobError that names the rows of `unit` for which a broker has reported `broker_error`.
   [[noreturn]] void ExplainRejection(const OutputUnit& unit, std::string_view broker_error);
@@ -64,7 +66,8 @@ class MessageValidator {
                                            std::optional<int64_t> now_ms) const;
   // Returns the message of an error if any row is invalid. `unit` is given if the bytes are one of its segments.
   std::optional<std::string> DescribeInvalidRows(std::string_view staged_bytes, const TopicLimits& limits,
-                                                 const OutputUnit& unit = {}) const;
+                                                 std::optional<int64_t> now_ms, const OutputUnit& unit = {}) const;
+  std::optional<int64_t> FindBrokerTime() const;
 
   const std::shared_ptr<ConnectionContext> connection_context_;
   const std::string table_name_;

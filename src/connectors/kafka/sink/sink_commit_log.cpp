@@ -12,8 +12,8 @@
 namespace lockstep {
 namespace {
 
-// Successive generations write their intents under different keys, so that compaction does not replace an intent by the
-// delayed one of a fenced publisher (journal/bug-413-marker-keys.md).
+// The brokers reject the delayed intent of a fenced publisher only while they know its producer id. So successive
+// generations also write theirs under different keys, which compaction keeps apart (journal/bug-413-marker-keys.md).
 constexpr uint64_t kIntentSlotCount = 8;
 constexpr const char* kTopicScopeField = "has_topic_scope";  // Of a claim. Absent up to release 0.4.0.
 constexpr std::chrono::seconds kSettingsRefreshInterval{1};
@@ -35,6 +35,20 @@ auto ParseMarker(const std::string& key, const Marker& marker, const auto& decod
   }
 }
 
+// Whether the abort after the committed progress `marker` ends the same transaction. The next one has the next epoch,
+// so a coordinator's abort of it has a later one. A publisher that aborts it itself first writes an intent or repeats
+// its takeover record, except in releases up to 0.4.0, whose intents have no producer.
+bool IsTransactionTorn(const MarkerSnapshot& markers, const Marker& marker, const std::string& intent_key,
+                       const std::string& takeover_key) {
+  const auto abort = markers.last_aborts.find(marker.producer.id);
+  const auto intent = markers.committed.find(intent_key);
+  const auto takeover = markers.committed.find(takeover_key);
+  return abort != markers.last_aborts.end() && abort->second.offset > marker.offset &&
+         abort->second.epoch <= marker.producer.epoch + 1 && intent != markers.committed.end() &&
+         intent->second.producer.id == marker.producer.id && takeover != markers.committed.end() &&
+         takeover->second.offset < marker.offset;
+}
+
 }  // namespace
 
 SinkCommitLog::SinkCommitLog(std::shared_ptr<const KafkaSinkOptions> options, std::string job_id,
@@ -46,7 +60,7 @@ SinkCommitLog::SinkCommitLog(std::shared_ptr<const KafkaSinkOptions> options, st
       log_(client_,
            OpenMarkerTopic(client_, options_->marker_topic,
                            missing_topic_policy == MissingTopicPolicy::kCreate ? &output_topic_ : nullptr),
-           *options_->broker_clock) {
+           *options_->broker_clock, options_->transactional_id_prefix) {
   options_->partitioner->SetPartitionCount(output_topic_.leaders.size());
 }
 
@@ -141,6 +155,9 @@ ShardMarkers SinkCommitLog::ReadProgress(const PublisherOptions& publisher) {
     last_order = {record ? record->takeover_offset : marker.offset, marker.producer.epoch};
     if (marker.value.value("topic", "") == options_->topic) shard.last_transaction = record;
     if (markers.MayHaveAbortAfter(marker)) shard.outcome = MarkerOutcome::kDisputed;
+    if (record && IsTransactionTorn(markers, marker, GetIntentKey(publisher.shard_index, record->generation),
+                                    GetTakeoverKey(publisher.shard_index)))
+      shard.outcome = MarkerOutcome::kTorn;
   }
   // A fenced publisher can still write an intent, so offsets do not order them.
   const std::string intent_prefix = GetIntentPrefix(publisher.shard_index);
@@ -173,10 +190,9 @@ int64_t SinkCommitLog::WriteProgress(const PublisherOptions& publisher, const Tr
                                      const std::string& transactional_id) {
   nlohmann::json value = EncodeTransactionRecord(record);
   value["topic"] = options_->topic;
-  log_.Write(fmt::format("{}slot-{}", GetIntentPrefix(publisher.shard_index), record.generation % kIntentSlotCount),
-             value);
-  std::vector<OutgoingBatch> batches = {
-      log_.MakeBatch(GetProgressPrefix() + std::to_string(publisher.shard_index), value, record.producer)};
+  log_.Write(GetIntentKey(publisher.shard_index, record.generation), value, record.producer);
+  std::vector<OutgoingBatch> batches = {log_.MakeBatch(GetProgressPrefix() + std::to_string(publisher.shard_index),
+                                                       value, record.producer, /*sequence=*/1)};
   ProduceBatches(client_, transactional_id, batches);
   return batches.front().base_offset;
 }
@@ -329,6 +345,10 @@ std::string SinkCommitLog::GetTakeoverKey(int shard_index) const {
 
 std::string SinkCommitLog::GetIntentPrefix(int shard_index) const {
   return fmt::format("intent/{}/{}/{}/", job_id_, GetWriterScope(), shard_index);
+}
+
+std::string SinkCommitLog::GetIntentKey(int shard_index, uint64_t generation) const {
+  return fmt::format("{}slot-{}", GetIntentPrefix(shard_index), generation % kIntentSlotCount);
 }
 
 std::string SinkCommitLog::FindOwner(const Markers& markers) const {

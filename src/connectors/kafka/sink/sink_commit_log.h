@@ -36,6 +36,7 @@ struct KafkaSinkOptions {
 enum class MarkerOutcome {
   kCommitted,
   kDisputed,  // It is committed, but a coordinator may have aborted the transaction too.
+  kTorn,      // It is committed, and a coordinator has aborted the transaction too.
   kAborted,   // Or never written.
 };
 
@@ -84,7 +85,8 @@ class SinkCommitLog {
   // The result is final only while the caller's producer epoch for the shard is the current one.
   ShardMarkers ReadProgress(const PublisherOptions& publisher);
   // Precedes the first request of a takeover's first transaction. That request fails if the producer has been fenced,
-  // so the successor of a publisher that writes an intent has a later generation.
+  // so the successor of a publisher that writes an intent has a later generation. It also precedes the abort of a
+  // transaction without an intent, which the next takeover would otherwise attribute to the previous transaction.
   void RecordTakeover(int shard_index, const ShardMarkers& markers);
   // Writes `record` as an intent outside the transaction, which outlasts an abort and compaction, and then as the
   // progress marker inside it. Returns the marker's offset.
@@ -133,6 +135,7 @@ class SinkCommitLog {
   std::string GetProgressPrefix() const;
   std::string GetTakeoverKey(int shard_index) const;
   std::string GetIntentPrefix(int shard_index) const;
+  std::string GetIntentKey(int shard_index, uint64_t generation) const;
   // Returns the job that claimed the output topic first, or an empty string.
   std::string FindOwner(const Markers& markers) const;
   void CheckOwner(const Markers& markers) const;

@@ -31,9 +31,14 @@ class TransactionReader {
   }
 
   // Throws JobError if the partition has committed only some of the records.
-  RangeOutcome ReadOutcome(const WrittenRange& range) {
+  RangeOutcome ReadOutcome(const WrittenRange& range, bool is_torn) {
     const int64_t start_offset = start_offsets_.at(range.partition);
-    if (range.last_offset < start_offset) return RangeOutcome::kUnknown;
+    if (range.last_offset < start_offset) {
+      // The abort has reached every partition, so a commit before it would have taken a second offset.
+      const bool has_one_control_batch =
+          high_watermarks_.at(range.partition) == range.first_offset + range.record_count + 1;
+      return is_torn && has_one_control_batch ? RangeOutcome::kMissing : RangeOutcome::kUnknown;
+    }
     const int64_t end_offset = FindEndOffset(range);
     RangeScan scan{.is_truncated = end_offset <= range.last_offset};
     if (!scan.is_truncated) scan = ScanRange(range, range.last_offset, end_offset);
@@ -142,12 +147,12 @@ RecoveredShard RecoverShard(const KafkaSinkOptions& options, const PublisherOpti
   if (markers.outcome != MarkerOutcome::kCommitted) {
     TransactionReader reader(commit_log, transaction.producer);
     for (const WrittenRange& range : transaction.ranges) {
-      const RangeOutcome outcome = reader.ReadOutcome(range);
+      const RangeOutcome outcome = reader.ReadOutcome(range, markers.outcome == MarkerOutcome::kTorn);
       if (outcome == RangeOutcome::kUndecided) shard.undecided_partitions.push_back(range.partition);
       if (outcome == RangeOutcome::kMissing) shard.missing_range = range;
       if (outcome == RangeOutcome::kCommitted) {
         state.partition_progress[range.partition] = transaction.end;
-      } else if (outcome == RangeOutcome::kUnknown && markers.outcome == MarkerOutcome::kDisputed) {
+      } else if (outcome == RangeOutcome::kUnknown && markers.outcome != MarkerOutcome::kAborted) {
         unknown_ranges.push_back(range);
       } else {
         has_missing_range = true;
