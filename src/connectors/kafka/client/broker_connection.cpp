@@ -31,10 +31,13 @@ constexpr int kProbeConnectionCount = 8;
 constexpr int kReliabilityRoundCount = 8;
 constexpr int kMaxReliabilityFailureCount = 9;
 constexpr int kMaxProbeRoundCount = 3;
+// A probe's request exceeds a jumbo frame, so that it fails on a path that loses only large packets.
+constexpr size_t kProbeClientIdSize = 10'000;
 
 bool CanConnect(KafkaClientOptions options, const ServerMonitor::Address& address, std::chrono::milliseconds timeout) {
   options.request_timeout = timeout;
   options.sasl = {};  // Another node has chosen the address, so it gets no password.
+  options.client_id.resize(kProbeClientIdSize, '_');
   ConnectionContext context(std::move(options));
   try {
     BrokerConnection(context, {address.host, address.port}, -1).Connect();
