@@ -21,7 +21,6 @@ from kafka_jobs import (
     read_file_ids,
     write_job,
 )
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from minio_server import BUCKET
 from server_process import wait_until
@@ -186,7 +185,6 @@ def test_file_is_rolled_after_the_clock_has_been_corrected(kafka, driver, tmp_pa
         wait_until(lambda: read_file_ids(tmp_path) == [0], "the rolled file", STALL_TIMEOUT_SECONDS)
 
 
-@mark_known_bug(370, is_deterministic=False)
 @pytest.mark.usefixtures("require_micromamba")
 def test_node_whose_clock_is_behind_does_not_fail_a_kafka_sink_without_alter_configs(tmp_path):
     with (

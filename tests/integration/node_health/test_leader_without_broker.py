@@ -19,7 +19,6 @@ from kafka_jobs import (
     read_file_ids,
     write_job,
 )
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import run_lockstep
 from server_process import wait_until
@@ -140,7 +139,6 @@ def test_running_job_continues_beside_another_after_most_nodes_lose_its_broker(k
         wait_until(lambda: read_file_ids(tmp_path) == list(range(1200)), "1200 rows")
 
 
-@mark_known_bug(578, is_deterministic=False)
 @pytest.mark.xdist_group("leader_without_broker")
 def test_sinks_continue_while_a_node_loses_its_large_requests(kafka, driver, tmp_path):
     """Requests beyond one packet hang, as behind an MTU black hole."""
@@ -176,4 +174,4 @@ def test_sinks_continue_while_a_node_loses_its_large_requests(kafka, driver, tmp
         wait_until(lambda: has_rows(1), "the first row")
         is_healthy.clear()
         driver.produce(topic, make_messages([1], padding_size=2000))
-        wait_until(lambda: has_rows(2), "the second row", 15)
+        wait_until(lambda: has_rows(2), "the second row")
