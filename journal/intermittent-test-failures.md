@@ -50,6 +50,8 @@ My first guess was TLS 1.3, in which a reset can overtake the broker's alert. Bu
 refusal, all but one at 0.6 or 0.8 s. The job had delivered its row: the stopped attempt's last requests had returned their connections to the node's pool, which was still alive, so
 the new attempt needed no handshake. That is right for the product. The test now resumes the job on a new node, with the same assertions.
 
+A tester noted that it would then miss a node that keeps the old certificate across a resume. Waiting on the same node until its connections had closed failed in six of six runs, so that case has no test.
+
 ## Ports in the ephemeral range
 
 The test servers took ports up to 32,000, which is below Linux's default range for client sockets. On a machine whose range began at 16,384, a server failed to start in 5 of 11 runs
