@@ -158,7 +158,9 @@ TypeConstraints InferCastConstraints(const SyntaxExpression& cast, const Express
   const bool is_omitted =
       argument.type == cast.cast_type.type && source.GetCastSourceLength().FitsInto(constraints.length);
   constraints.is_length_enforced = !is_omitted || source.is_length_enforced;
-  if (is_omitted && cast.function_name == "CAST") constraints.operand_length = source.GetCastSourceLength();
+  // A TRY_CAST remains a call unless it keeps the length too.
+  if (is_omitted && (cast.function_name == "CAST" || source.length == constraints.length))
+    constraints.operand_length = source.GetCastSourceLength();
   constraints.is_number_text = cast.function_name == "CAST" && cast.cast_type.type.kind == TypeKind::kString &&
                                (argument.type.IsFloatingPoint() || source.MergesWithCast(constraints.length));
   if (cast.cast_type.type.kind == TypeKind::kString) constraints.possible_number_text = source.possible_number_text;

@@ -9,6 +9,7 @@
 #include "sql/binder/over_binder.h"
 #include "sql/binder/state_ttl_hint.h"
 #include "sql/plan_limits.h"
+#include "sql/planner/branch_casts.h"
 #include "sql/relation/number_text_casts.h"
 #include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
@@ -271,7 +272,25 @@ class SelectBinder {
     return FindHintedTtl(hint, hint.begin()->first);
   }
 
+  // Flink computes the select list and the keys below the ROW_NUMBER. That matters where a union then omits a cast.
+  void ComputeCastsBelowRank() {
+    ProjectRelation project = MakeIdentityProjection(*relation_);
+    const auto move_value = [&](ExpressionPtr& value) {
+      if (!ReadsOnlyColumns(*value, 0, relation_->column_count()) || !LosesCastInBranch(value, *relation_)) return;
+      const int column = static_cast<int>(project.expressions.size());
+      project.names.push_back(fmt::format("$f{}", column));
+      project.expressions.push_back(value);
+      value = AttachConstraints(MakeColumnReference(column, value->type), value->constraints);
+    };
+    std::ranges::for_each(outputs_, move_value, &OutputColumn::expression);
+    std::ranges::for_each(rank_->keys, move_value);
+    std::ranges::for_each(rank_->order, move_value, &RankKey::expression);
+    if (std::ssize(project.expressions) > relation_->column_count())
+      relation_ = MakeRelation(std::move(project), {relation_}, rank_location_);
+  }
+
   void ApplyRank() {
+    if (!grouping_.IsAggregating()) ComputeCastsBelowRank();
     rank_->hinted_ttl_ms = BindStateTtlHint();
     rank_->selected_columns = FindSelectedColumns();
     RelationOperation operation = *rank_;

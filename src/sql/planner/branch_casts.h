@@ -4,8 +4,13 @@
 
 namespace lockstep {
 
-// Returns `project`, which moves below a UNION ALL, without the casts to VARCHAR(n) that Flink omits in `branch`
-// because the column is declared to fit there.
-ProjectRelation OmitBranchCasts(ProjectRelation project, const Relation& branch);
+// Returns `values`, which move below a UNION ALL, without the casts to VARCHAR(n) or CHAR(n) that Flink omits in
+// `branch` because the column is declared to fit there. With `keeps_implicit_casts`, only those that were written as
+// CAST.
+Expressions OmitBranchCasts(Expressions values, const Relation& branch, bool keeps_implicit_casts = false);
+
+// Whether Flink omits such a cast of `value` if it moves the value through the projections and filters at the top of
+// `relation`.
+bool LosesCastInBranch(const ExpressionPtr& value, const Relation& relation);
 
 }  // namespace lockstep

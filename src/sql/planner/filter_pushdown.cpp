@@ -6,12 +6,12 @@
 #include "sql/planner/contradiction.h"
 #include "sql/planner/join_filters.h"
 #include "sql/planner/join_normalization.h"
+#include "sql/planner/projection_pushdown.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/selectivity.h"
 #include "sql/planner/stream.h"
 #include "sql/relation/condition_normalization.h"
 #include "sql/relation/dependence_prover.h"
-#include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
@@ -21,7 +21,6 @@ namespace {
 enum class ZeroPropagation { kCertain, kUncertain };
 
 RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts, ZeroPropagation propagation);
-RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location);
 
 // Removes the conjuncts that read only the first `column_count` columns, and returns them.
 Expressions ExtractConjuncts(Expressions& conjuncts, int column_count) {
@@ -30,12 +29,6 @@ Expressions ExtractConjuncts(Expressions& conjuncts, int column_count) {
   Expressions result(extracted.begin(), extracted.end());
   conjuncts.erase(extracted.begin(), extracted.end());
   return result;
-}
-
-// Returns the projection of `relation` if Flink merges it with one above. A watermark separates the two.
-const ProjectRelation* FindMergeableProjection(const Relation& relation) {
-  const auto* project = std::get_if<ProjectRelation>(&relation.operation);
-  return project != nullptr && project->event_time_column < 0 ? project : nullptr;
 }
 
 // Returns the column below the projections at the top of `relation` that `column` forwards, or -1.
@@ -160,95 +153,6 @@ ExpressionPtr SimplifyAliasComparisons(const ExpressionPtr& condition, const Rel
   call.node_count = 1;
   for (const ExpressionPtr& operand : operands) call.node_count += operand->node_count;
   return std::make_shared<Expression>(std::move(call));
-}
-
-// Flink simplifies a projection or the arguments of an aggregate after it has merged the projections below them.
-RelationPtr MakeSimplifiedRelation(RelationOperation operation, const RelationPtr& input, SqlLocation location) {
-  RelationOperation merged = operation;
-  RelationPtr merged_input = input;
-  const auto has_predicate = [](const ExpressionPtr* expression) { return ContainsPredicate(**expression); };
-  std::vector<ExpressionPtr*> expressions = CollectExpressions(merged);
-  if (std::ranges::none_of(expressions, has_predicate)) return MakeRelation(std::move(operation), {input}, location);
-  while (const ProjectRelation* project = FindMergeableProjection(*merged_input)) {
-    for (ExpressionPtr* expression : expressions)
-      *expression = SubstituteColumns(*expression, project->expressions, location);
-    merged_input = merged_input->inputs[0];
-  }
-  bool has_changed = false;
-  for (ExpressionPtr* expression : expressions) {
-    const ExpressionPtr original = std::exchange(*expression, SimplifyPredicates(*expression));
-    has_changed |= ToString(*original) != ToString(**expression);
-  }
-  return has_changed ? MakeRelation(std::move(merged), {merged_input}, location)
-                     : MakeRelation(std::move(operation), {input}, location);
-}
-
-// Flink merges `project` with the select list that has the calls with OVER, if only projections lie between them.
-// Returns nullptr otherwise.
-RelationPtr MergeIntoOver(ProjectRelation project, const Relation& input, SqlLocation location) {
-  std::vector<const ProjectRelation*> projections;
-  const Relation* source = &input;
-  for (; FindMergeableProjection(*source) != nullptr; source = source->inputs[0].get())
-    projections.push_back(FindMergeableProjection(*source));
-  const auto* over = std::get_if<OverRelation>(&source->operation);
-  if (over == nullptr || project.feeds_over) return nullptr;
-  for (const ProjectRelation* inner : projections) {
-    for (ExpressionPtr& output : project.expressions) output = SubstituteColumns(output, inner->expressions, location);
-  }
-  for (ExpressionPtr& output : project.expressions) output = SimplifyPredicates(output);
-  RefuseUnreachableOverCalls(project.expressions, source->inputs[0]->column_count(), source->location);
-  return MakeOverProjection(std::move(project), *over, source->inputs[0], source->location, ProjectBelowUnions);
-}
-
-// Flink projects before a UNION ALL serializes the rows, which drops digits of timestamps and changes string order.
-RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location) {
-  if (RelationPtr merged = MergeIntoOver(project, *input, location)) return merged;
-  if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeSimplifiedRelation(project, input, location);
-  std::vector<RelationPtr> branches = input->inputs;
-  for (RelationPtr& branch : branches) branch = ProjectBelowUnions(OmitBranchCasts(project, *branch), branch, location);
-  return MakeRelation(input->operation, std::move(branches), input->location);
-}
-
-// Whether `expression` simplifies further once it is merged with the projections of `input` or of one of its branches.
-bool SimplifiesInBranch(const ExpressionPtr& expression, const Relation& input) {
-  if (std::holds_alternative<UnionRelation>(input.operation)) {
-    return std::ranges::any_of(input.inputs,
-                               [&](const RelationPtr& branch) { return SimplifiesInBranch(expression, *branch); });
-  }
-  if (const ProjectRelation* project = FindMergeableProjection(input)) {
-    return SimplifiesInBranch(SubstituteColumns(expression, project->expressions, input.location), *input.inputs[0]);
-  }
-  return ToString(*SimplifyPredicates(expression)) != ToString(*expression);
-}
-
-// Flink computes the arguments of an aggregate in each branch of a UNION ALL. A comparison of two columns that one
-// branch fills with the same value becomes a constant there, which changes its result for NaN. Moves such arguments
-// of `aggregate` into columns of the result.
-RelationPtr ComputeArgumentsBelowUnion(RelationOperation& aggregate, const RelationPtr& input, SqlLocation location) {
-  if (!std::holds_alternative<UnionRelation>(input->operation)) return input;
-  ProjectRelation project;
-  for (int column = 0; column < input->column_count(); ++column) {
-    project.expressions.push_back(input->MakeReference(column));
-    project.names.push_back(input->columns[column].name);
-  }
-  ExpressionSet arguments;
-  const auto is_floating_point = [&](int column) { return input->columns[column].type.IsFloatingPoint(); };
-  for (ExpressionPtr* argument : CollectExpressions(aggregate)) {
-    if (!ContainsPredicate(**argument) || std::ranges::none_of(CollectColumns(**argument), is_floating_point) ||
-        !SimplifiesInBranch(SimplifyPredicates(*argument), *input)) {
-      continue;
-    }
-    Expression reference =
-        *MakeColumnReference(input->column_count() + arguments.FindOrAdd(*argument), (*argument)->type);
-    reference.is_not_null = (*argument)->is_not_null;
-    *argument = std::make_shared<Expression>(std::move(reference));
-  }
-  if (arguments.size() == 0) return input;
-  for (const ExpressionPtr& argument : arguments.expressions()) {
-    project.names.push_back(fmt::format("$f{}", project.expressions.size()));
-    project.expressions.push_back(argument);
-  }
-  return ProjectBelowUnions(project, input, location);
 }
 
 bool IsSessionKey(const Relation& relation, int column) {
@@ -399,7 +303,9 @@ class FilterPusher {
   RelationPtr operator()(const UnionRelation& union_relation) const {
     std::vector<RelationPtr> inputs;
     inputs.reserve(relation_->inputs.size());
-    for (const RelationPtr& input : relation_->inputs) inputs.push_back(PushConjuncts(input, conjuncts_, propagation_));
+    for (const RelationPtr& input : relation_->inputs)
+      inputs.push_back(
+          PushConjuncts(input, OmitBranchCasts(conjuncts_, *input, /*keeps_implicit_casts=*/true), propagation_));
     conjuncts_.clear();
     if (!union_relation.joins_grouping_sets && !std::ranges::all_of(inputs, HasFalseFilter))
       std::erase_if(inputs, HasFalseFilter);
@@ -482,10 +388,11 @@ class FilterPusher {
     // For a condition of an outer join, it depends on whether Flink has a projection between the filter and the join.
     const bool is_uncertain = join.type != JoinType::kInner && std::ranges::any_of(join.conjuncts, IsEqualityWithZero);
     const ZeroPropagation propagation = is_uncertain ? ZeroPropagation::kUncertain : propagation_;
-    return MakeRelation(std::move(filters.join),
-                        {PushConjuncts(relation_->inputs[0], std::move(filters.left), propagation),
-                         PushConjuncts(relation_->inputs[1], std::move(filters.right), propagation)},
-                        relation_->location);
+    return ComputeKeysBelowUnion(
+        MakeRelation(std::move(filters.join),
+                     {PushConjuncts(relation_->inputs[0], std::move(filters.left), propagation),
+                      PushConjuncts(relation_->inputs[1], std::move(filters.right), propagation)},
+                     relation_->location));
   }
 
  private:
