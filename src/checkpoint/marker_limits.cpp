@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/manifest.h"
 #include "checkpoint/query_records.h"
 
 namespace lockstep {
@@ -64,6 +65,11 @@ void AddMarkerLimits(const proto::Manifest& previous, const std::map<int, Marker
 int64_t GetMarkerLimit(const proto::PendingCheckpoint& checkpoint, int sink_index) {
   const proto::MarkerLimit* entry = FindEntry(checkpoint, sink_index);
   return entry != nullptr ? entry->limit() : kMaxWatermark;
+}
+
+int64_t GetCompleteWatermark(const proto::Manifest& manifest, int query_index) {
+  const int sink_index = manifest.identity().queries(query_index).sink_index();
+  return std::min(GetSavedWatermark(manifest, query_index), GetMarkerLimit(*manifest.pending().rbegin(), sink_index));
 }
 
 }  // namespace lockstep

@@ -19,4 +19,8 @@ void AddMarkerLimits(const proto::Manifest& previous, const std::map<int, Marker
 // Returns kMaxWatermark for a sink without trailing rows.
 int64_t GetMarkerLimit(const proto::PendingCheckpoint& checkpoint, int sink_index);
 
+// Returns the watermark up to which the query with `query_index` has staged every row. Unlike GetSavedWatermark, it
+// stays before the trailing rows that are still in the state.
+int64_t GetCompleteWatermark(const proto::Manifest& manifest, int query_index);
+
 }  // namespace lockstep

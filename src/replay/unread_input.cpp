@@ -1,7 +1,8 @@
 #include "replay/unread_input.h"
 
+#include <absl/time/clock.h>
+
 #include <algorithm>
-#include <set>
 
 #include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
@@ -14,11 +15,52 @@ namespace {
 
 // The records at these offsets before a partition's end give its watermark there.
 constexpr int64_t kWatermarkOffsetCount = 1024;
+constexpr int kOutlierLookaheadRowCount = 16384;
 
 struct SearchResult {
   std::optional<std::string> unread_record;
   std::optional<std::string> lagging_partition;  // An uninterrupted job would still wait for its watermark.
   bool has_later_record = false;
+};
+
+// Follows the rows of one partition until its watermark has certainly passed a time. A row that may be a timestamp
+// outlier (docs/equality.md) proves nothing.
+class PassageTracker {
+ public:
+  // A punctual row with at least `passing_time` makes those up to `max_event_time` late.
+  PassageTracker(const WatermarkOptions& options, int64_t max_event_time, int64_t passing_time)
+      : options_(options), max_event_time_(max_event_time), passing_time_(passing_time) {}
+
+  // Returns false if the row is too far ahead to raise a watermark. `clock` is its Kafka timestamp, or the wall time.
+  bool AddRow(int64_t event_time, int64_t clock) {
+    clock_ = std::max(clock_, clock);
+    const std::optional<int64_t> previous_time = previous_time_;
+    const int64_t max_lead_ms = options_.max_watermark_lead_ms;
+    const bool is_ignored =
+        max_lead_ms > 0 && event_time - max_lead_ms > std::max(clock_, previous_time.value_or(clock_));
+    if (!is_ignored || !previous_time) previous_time_ = event_time;
+    if (is_ignored) return false;
+    if (event_time <= max_event_time_) confirming_row_count_.reset();
+    if (confirming_row_count_) {
+      --*confirming_row_count_;
+    } else if (event_time >= passing_time_) {
+      const bool may_be_refuted = options_.order != ScanOrder::kAppend && options_.outlier_threshold_ms > 0 &&
+                                  event_time - options_.outlier_threshold_ms > previous_time;
+      confirming_row_count_ = may_be_refuted ? kOutlierLookaheadRowCount : 0;
+    }
+    return true;
+  }
+
+  bool HasPassed() const { return confirming_row_count_.has_value(); }
+  bool IsDecided() const { return confirming_row_count_ == 0; }
+
+ private:
+  const WatermarkOptions options_;
+  const int64_t max_event_time_;
+  const int64_t passing_time_;
+  int64_t clock_ = kNoAppendTimestamp;
+  std::optional<int64_t> previous_time_;
+  std::optional<int> confirming_row_count_;  // After a passing row: how many more rows can still refute it.
 };
 
 // `max_event_time` is the greatest that the earlier job needed.
@@ -34,32 +76,38 @@ void SearchTable(const TableDefinition& table, const Source& source, const Unrea
                      retained_ranges[index].end};
   }
   TableReader reader(table, source, {});
-  std::set<std::string> passed_partition_names;
+  const int64_t wall_time_ms = absl::ToUnixMillis(absl::Now());
+  std::map<std::string, PassageTracker> trackers;  // By partition name.
+  for (const PartitionInfo& partition : partitions)
+    trackers.try_emplace(partition.name, source.GetWatermarkOptions(), max_event_time,
+                         max_event_time + unread.watermark_delay_ms);
   ScanOffsetRanges(source, partitions, ranges, /*thread_count=*/1, [&](const RecordChunk& chunk) {
+    PassageTracker& tracker = trackers.at(partitions[chunk.partition_index].name);
     const SampledRows decoded = reader.DecodeChunk(chunk);
     for (size_t index = 0; index < decoded.entries.size(); ++index) {
       const std::optional<int64_t> event_time = reader.ComputeEventTime(decoded.rows.GetRow(index));
       if (!event_time) continue;
       const int64_t offset = GetOffset(decoded.entries[index].position);
+      const auto record = std::ranges::lower_bound(chunk.records, offset, {}, &Record::offset);
+      const bool is_counted = tracker.AddRow(
+          *event_time,
+          chunk.append_timestamps.empty() ? wall_time_ms : chunk.append_timestamps.at(record - chunk.records.begin()));
       if (*event_time > max_event_time) {
-        result.has_later_record = true;
+        result.has_later_record |= is_counted;
       } else if (offset >= unread_offsets[chunk.partition_index]) {
         result.unread_record =
             fmt::format("table '{}', partition {} has the unread record at offset {}, whose event time can affect them",
                         table.name, partitions[chunk.partition_index].name, offset);
         return false;
       }
-      if (*event_time - unread.watermark_delay_ms >= max_event_time) {
-        passed_partition_names.insert(partitions[chunk.partition_index].name);
-        return false;
-      }
+      if (tracker.IsDecided()) return false;
     }
     return true;
   });
   if (source.GetWatermarkOptions().idle_timeout_ms != 0) return;
   // This omits the logs before a truncation, which get no further record.
   for (const PartitionInfo& partition : source.GetOffsets()->AdvancePartitions(partitions, unread_offsets)) {
-    if (passed_partition_names.contains(partition.name)) continue;
+    if (trackers.at(partition.name).HasPassed()) continue;
     result.lagging_partition = fmt::format(
         "the watermark of table '{}', partition {} has not passed the boundary yet, so they can still get records. If "
         "that partition is quiet, give the table a 'scan.watermark.idle-timeout'",

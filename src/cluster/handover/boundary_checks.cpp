@@ -4,6 +4,7 @@
 #include <set>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/marker_limits.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_records.h"
 #include "checkpoint/stored_plan.h"
@@ -67,9 +68,9 @@ class BoundaryHandover {
                                  [&](const auto& entry) { return HasSameTopicOptions(earlier_index, entry.first); });
     };
     for (int query_index = 0; query_index < predecessor_.spec().queries_size(); ++query_index) {
-      if (GetSavedWatermark(predecessor_, query_index) >= boundary_watermark) continue;
-      // A query without state has no watermark, so CheckUnreadInput decides.
       const Identity::Query& query = predecessor_.identity().queries(query_index);
+      if (GetCompleteWatermark(predecessor_, query_index) >= boundary_watermark) continue;
+      // A query without state has no watermark, so CheckUnreadInput decides.
       if (!query.is_stateful() && !query.source_indexes().empty() &&
           std::ranges::all_of(query.source_indexes(), is_matched))
         continue;

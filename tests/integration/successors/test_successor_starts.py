@@ -4,6 +4,7 @@ import json
 import os
 
 import pytest
+from background_process import RunningJob
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, make_messages
@@ -182,3 +183,61 @@ def test_the_watermark_delay_of_the_predecessor_decides_which_records_are_late(
     else:
         run_in_sequence(tmp_path, 1, sql)
         assert read_totals(tmp_path, "next") == dict.fromkeys(range(30, 70, 10), 10)
+
+
+@pytest.mark.parametrize(
+    ("order", "outlier_second", "unread_seconds", "message"),
+    [
+        pytest.param("append", 2**32, range(20, 45), "unread record at offset 21", id="beyond_max_lead"),
+        pytest.param("append", 2**32, [], "has passed the boundary", id="beyond_max_lead_without_later_record"),
+        pytest.param("watermark", 600, range(20, 45), "unread record at offset 21", id="refuted_jump"),
+    ],
+)
+def test_an_outlier_does_not_pass_the_boundary(order, outlier_second, unread_seconds, message, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([*range(10), outlier_second, *range(10, 20)])
+    options = {"scan.order": order}
+    run_in_sequence(tmp_path, 0, UNTIL + format_windows(topic, "first", options))
+    topic.produce_seconds(unread_seconds)
+    assert message in run_in_sequence(tmp_path, 1, AFTER + format_windows(topic, "next", options), REFUSED_STATUS)
+
+
+def test_a_successor_waits_for_the_trailing_rows_of_its_predecessor(kafka, driver, tmp_path):
+    """The unmatched record of second 25 follows a newer one of its key, so its padded row is due after that one's."""
+    topic = EventTopic(kafka, driver)
+
+    def format_job(directory_name):
+        return (
+            topic.declare_table().replace("'1' SECOND", "'30' SECOND")
+            + declare_sink("totals", directory_name)
+            + """CREATE VIEW joined AS SELECT a.ms, b.ms AS other_ms, a.ts FROM events a
+            LEFT JOIN (SELECT * FROM events WHERE price < 0) b
+            ON a.k = b.k AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '10' SECOND;
+            INSERT INTO totals SELECT window_start, COALESCE(other_ms, ms)
+            FROM TUMBLE(TABLE joined, DESCRIPTOR(ts), INTERVAL '10' SECOND);"""
+        )
+
+    def run_predecessor(output_second, row_count):
+        def has_passed():
+            try:
+                marker = json.loads(max(tmp_path.glob("output/first/_lockstep/complete-*")).read_text())
+            except (FileNotFoundError, ValueError):  # There is none yet, or the next one has replaced it.
+                return False
+            return marker["output_watermark"] >= START_MS + 1000 * output_second
+
+        (tmp_path / "job.sql").write_text(UNTIL + format_job("first"))
+        with RunningJob(tmp_path, "--store", "store-0") as job:
+            job.wait_until(has_passed, f"the output watermark at second {output_second}")
+            job.stop()
+        assert len(read_committed_rows(tmp_path / "output").get("first", [])) == row_count
+
+    topic.produce_seconds([45, 25])
+    topic.produce_seconds([80], k="b")
+    run_predecessor(35, row_count=0)
+    (tmp_path / "job.sql").write_text(AFTER + format_job("next"))
+    preview = ["run", "job.sql", "--store", "store-1", "--predecessor", "store-0", "--dry-run"]
+    assert "has not emitted every window" in run_lockstep(tmp_path, *preview, expected_status=REFUSED_STATUS).stderr
+    topic.produce_seconds([500], k="b")
+    run_predecessor(400, row_count=1)
+    (tmp_path / "job.sql").write_text(AFTER + format_job("next"))
+    run_lockstep(tmp_path, *preview)
