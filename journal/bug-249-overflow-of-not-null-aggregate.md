@@ -38,3 +38,5 @@ The cases `not_null_aggregate_decimal_overflow` and `not_null_overflow_values`, 
 `test_undetermined_values.py` fail without the fix. They replace the cases that expected Flink's placeholders. `not_null_overflow_in_join_condition` in `tests/open_bug_cases` shows the rest.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

@@ -21,3 +21,5 @@ a union or CASE converts to FLOAT, integer literals in a union, and the text of 
 The cases `float_constant_beside_double` and `float_constants_parsed_from_strings` failed before `ReduceParsedLiteral`.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

@@ -27,3 +27,5 @@ fails the job where Flink wraps around.
 **Exact numbers.** `CAST(CAST(n AS STRING) AS TINYINT)` now wraps around, and a DECIMAL that overflows is NULL, also through a view or a VARCHAR that holds every digit. Removing the inner cast would
 rename the state above it, so the outer cast only gets another kernel (`BindFromNumberText`), which differs where the job used to fail. Flink keeps both casts for BOOLEAN and TRY_CAST. The cases
 `number_text_to_*` failed before.
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

@@ -22,3 +22,5 @@ NOT NULL for every guard was rejected, because ordinary filters with OR would th
 `NULLIF(deviation, 0) IS NULL` is TRUE for Flink's FALSE, as in 0.2.0: `null_test_of_nullif_of_sample_variance`.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

@@ -23,3 +23,5 @@ the job, as in 0.2.0; Flink drops every row.
 column, so failures became wrong rows for those. The binder would have to record it in the comparison.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

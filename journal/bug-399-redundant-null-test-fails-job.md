@@ -12,3 +12,5 @@ a group of one row, which both candidates drop. So a correct job of 0.2.0 no lon
 **Open.** No fix was attempted. The fix of bug 379 stays, because that bug gave wrong rows silently, and this failure names its rewrite.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

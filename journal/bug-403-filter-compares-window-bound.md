@@ -12,3 +12,5 @@ aggregates each window in input order.
 **Test.** The case `aggregate_filter_compares_window_bound`.
 
 **Closed by a refusal.** The remaining forms are refused in new and edited queries, and their cases are in `tests/refused_cases`. See [refusals-as-findings.md](refusals-as-findings.md).
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

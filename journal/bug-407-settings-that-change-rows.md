@@ -26,3 +26,5 @@ So are 45 of the 129 equal ones. `ONE_PHASE` keeps a stored query's state.
 **Rejected.** Imitating the thinned watermarks: they interact with the ticks of append order and with overrides, and deduplication would need another operator.
 
 **Test.** The refused cases `mini_batch_*` and `two_phase_hop_sum`, and `RefusalRules.MiniBatchOnlyWhereItCanChangeRows` and `SettingsThatChangeExpressions`.
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

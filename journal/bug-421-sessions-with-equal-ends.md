@@ -16,3 +16,5 @@ Of 35 probes, the 7 that differed are refused, as are 3 that were equal; each of
 **Wrong guess.** That a deduplication of session rows would differ too. In that probe Flink pruned the unused session key, lost the window, and ran an unbounded operator with both bounds as keys. The rule does not model that, and refuses it.
 
 **Test.** The refused case `sessions_with_equal_ends` and its rewrite, and `RefusalRules.SessionsWithEqualEnds`.
+
+**Stored queries** are now refused too: see [stored-refused-queries.md](stored-refused-queries.md).

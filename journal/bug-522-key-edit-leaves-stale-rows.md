@@ -10,7 +10,7 @@ Found by the review of the design, and shown by the tester of edits.
 windows. For an updating query it refuses the sink's other changes too, unless the job has failed. Writing all keys again would not help a topic, because the
 checkpoint has only a hash of the old key's options, so the old keys cannot be deleted. A database table may reorder its key.
 
-**Cost.** Those edits need a new topic or table. A changed type of a key column is not detected for windows or in a failed job.
+**Cost.** Those edits need a new topic or table. [Bug 637](bug-637-key-edit-with-replaced-query.md) adds the type of a key column.
 
 **Test.** `test_an_edit_of_the_sink_is_refused` in `tests/integration/updates/test_stale_rows.py`, and `test_an_edit_cannot_move_the_messages_of_a_key` in
 `tests/integration/kafka_sinks/test_window_order.py`.

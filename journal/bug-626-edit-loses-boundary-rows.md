@@ -16,9 +16,10 @@ The consumer's `StateName` lists the ids of those operators, so they move with i
 
 Deriving the ids from the name, as for an idle input, would have changed them for stored jobs. The id decides the key group of a single instance, so that needs a migration.
 
-## Limit
+## A repair of a job of 0.4.0
 
-A repair does not know the earlier plan. So it keeps those rows only if the job has been submitted once under this release before.
+A repair is recognized by its outline, and took the ids from the repaired plan, so it lost those rows unless this release had admitted the job before. It now takes them from the stored plan, at no cost.
+`test_repair_after_upgrade.py` shows that with a job that has failed under 0.4.0.
 
 ## Test
 

@@ -14,6 +14,6 @@ Found by the testers of the fixes of keyed sinks and of restores. Release 0.4.0 
 | Refuse only after a skipped result. | Rejected: the rewrite runs beside new input, which can make a key fail before it is written. |
 | Refuse the combination. | Chosen. |
 
-The setting stays refused until all keys are emitted; see [bug 668](bug-668-moved-sink-with-a-skipped-row.md).
+The setting stays refused until all keys are emitted; see [bug 668](bug-668-moved-sink-with-a-skipped-row.md). `test_skipped_results_are_refused_until_the_rewrite_is_complete` fails a rewrite after its first checkpoints.
 
 **Test.** `test_a_sink_moves_only_without_skipped_results` in `tests/integration/updates/test_refused_moves.py`.

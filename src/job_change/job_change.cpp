@@ -286,7 +286,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
     proto::Manifest previous = std::exchange(manifest, {});
     manifest.mutable_first_listings()->Swap(previous.mutable_first_listings());
     *manifest.mutable_identity() = ComputePlanIdentity(plan);
-    EnforceRefusalsOfChangedQueries(plan.logical_plan, manifest.identity(), /*saved=*/{});
+    EnforceQueryRefusals(plan.logical_plan, manifest.identity(), /*saved=*/{});
     while (spec.queries_size() < manifest.identity().queries_size()) *spec.add_queries() = CreateQueryRecord(spec);
     *manifest.mutable_spec() = spec;
     RecordStateNames(plan, *manifest.mutable_spec());
@@ -308,7 +308,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   proto::Manifest before_change;
   CopyJobFields(manifest, before_change);
   const bool is_migrated = MigrateIdentity(plan, manifest);
-  EnforceRefusalsOfChangedQueries(plan.logical_plan, identity, manifest.identity());
+  EnforceQueryRefusals(plan.logical_plan, identity, manifest.identity(), manifest.is_final());
   CheckRelativePaths(manifest.spec(), spec, plan);
   CheckFixedOptions(plan, manifest);
   const std::set<std::string> abandoned_sinks = ListAbandonedSinks(manifest.identity(), identity);

@@ -65,9 +65,15 @@ OpenWindows ResolveOpenWindows(const proto::JobRecord& record, const proto::JobS
   return is_live_edit && spec.open_windows() == proto::JobSpec::DEFAULT ? proto::JobSpec::FINISH : spec.open_windows();
 }
 
-void CheckWindowsAreFinished(const ChangeReport& changes) {
+void CheckWindowsAreFinished(const ChangeReport& changes, bool has_stored_plan) {
   for (const QueryChange& change : changes) {
     if (change.effect != "replaced" || !change.discarded_state_watermark) continue;
+    if (!has_stored_plan) {
+      throw PlanError(
+          "the replaced query of '{}' cannot finish its open windows, because release 0.3.0 or an earlier one has not "
+          "stored its plan. First resume and stop it with its earlier SQL, or accept a gap with --open-windows discard",
+          change.sink_name);
+    }
     throw PlanError(
         "the replaced query of '{}' cannot finish its open windows. That needs fixed windows with a common boundary, "
         "the fields that it reads, and a sink with the same key and no renamed column; see docs/changing-jobs.md. Give "
@@ -81,9 +87,11 @@ void CheckWindowsAreFinished(const ChangeReport& changes) {
 JobEdit ComputeJobEdit(ObjectStore& store, const proto::JobRecord& record, proto::Manifest manifest,
                        proto::JobSpec spec, const PhysicalPlan& submitted_plan, bool assumes_clean_stop) {
   ResolveAmbiguousSinks(record, manifest);
+  const bool has_stored_plan = !manifest.spec().plan().empty();
+  spec.set_has_checked_refusals(true);
   PhysicalPlan plan = DefineJob(submitted_plan, manifest, ResolveOpenWindows(record, spec), spec);
   JobEdit edit = ApplyPlan(store, record, std::move(manifest), spec, std::move(plan), assumes_clean_stop);
-  if (spec.open_windows() == proto::JobSpec::FINISH) CheckWindowsAreFinished(edit.changes);
+  if (spec.open_windows() == proto::JobSpec::FINISH) CheckWindowsAreFinished(edit.changes, has_stored_plan);
   return edit;
 }
 

@@ -84,7 +84,7 @@ class QueryChanges {
         saved_(manifest.identity()),
         current_(ComputePlanIdentity(plan)),
         directories_(spec, current_, manifest),
-        adoption_(MatchSavedQueries(plan, current_, manifest, saved_progress_, has_failed)),
+        adoption_(MatchSavedQueries(plan, current_, manifest, saved_progress_)),
         saved_indexes_(adoption_.saved_indexes) {}
 
   ChangeReport Apply() {
@@ -305,9 +305,7 @@ class QueryChanges {
           return other != kNewQuery && saved_.queries(other).sink_index() == query.sink_index();
         });
     const int64_t gap_end = keeps_next_version ? record.version_end().until_window_start() : FindLocalTimeBound(query);
-    // The discarded state can have trailing rows.
-    const int64_t gap_start =
-        std::min(removed.complete_watermark(), GetMarkerLimit(*manifest_.pending().rbegin(), query.sink_index()));
+    const int64_t gap_start = GetCompleteWatermark(manifest_, saved_index);
     // The gap of a nested sink holds the enclosing markers too, as long as the job has that sink.
     const bool has_remaining_sink = std::ranges::any_of(
         plan_.connectors.sinks, [&](const auto& entry) { return HasDestinationOf(entry.first, removed); });
@@ -503,7 +501,8 @@ class QueryChanges {
     if (query.fingerprint() != saved_query.fingerprint() &&
         ComputeFingerprintWithSinkName(plan_.logical_plan.queries[index], saved_query.sink_name()) !=
             saved_query.fingerprint()) {
-      if (!has_failed_)
+      // A new destination gets every key, with the new expressions.
+      if (!has_failed_ && !HasNewDestination(query.sink_index()))
         CheckUpdatedTableIsComplete(plan_.logical_plan.queries[index], manifest_, "a change of its expressions");
       changes.emplace_back(query.state_fingerprint() == saved_.queries(saved_indexes_[index]).state_fingerprint()
                                ? "its output expressions"
@@ -790,7 +789,7 @@ class QueryChanges {
     const Identity::Table& sink = GetTable(current_, sink_index);
     if (const Identity::Table* saved_sink = FindSameSink(saved_, sink);
         saved_sink != nullptr && HasReadInputOfSink(*saved_sink))
-      CheckMessageKeysAreKept(query, *saved_sink, sink);
+      CheckMessageKeysAreKept(query, *saved_sink, sink, manifest_.spec());
     CheckPredecessorsAreBounded(index);
     CheckWindowsAreBounded(index);
     const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);

@@ -33,7 +33,7 @@ bool CanResumeVersion(const LogicalPlan& plan, const Query& query, const proto::
 }  // namespace
 
 StateAdoption MatchSavedQueries(const PhysicalPlan& plan, const proto::PlanIdentity& current,
-                                const proto::Manifest& manifest, const ProgressList& saved_progress, bool has_failed) {
+                                const proto::Manifest& manifest, const ProgressList& saved_progress) {
   const auto can_continue = [&](int index, int saved_index) {
     const Query& query = plan.logical_plan.queries[index];
     const proto::QueryRecord& record = manifest.spec().queries(saved_index);
@@ -58,7 +58,7 @@ StateAdoption MatchSavedQueries(const PhysicalPlan& plan, const proto::PlanIdent
       }
     }
   }
-  return AdoptStates(plan, manifest, saved_progress, has_failed, std::move(saved_indexes));
+  return AdoptStates(plan, manifest, saved_progress, std::move(saved_indexes));
 }
 
 bool IsCancelledVersion(const LogicalPlan& plan, const proto::Manifest& manifest, std::span<const int> saved_indexes,

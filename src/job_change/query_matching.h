@@ -10,7 +10,7 @@ namespace lockstep {
 // Decides which saved query's state each query of `plan` keeps. `current` is the identity of `plan`, and the manifest
 // has the saved spec and identity.
 StateAdoption MatchSavedQueries(const PhysicalPlan& plan, const proto::PlanIdentity& current,
-                                const proto::Manifest& manifest, const ProgressList& saved_progress, bool has_failed);
+                                const proto::Manifest& manifest, const ProgressList& saved_progress);
 
 // Whether `plan` resumes an outgoing version that precedes the saved query, which then has emitted nothing.
 // `saved_indexes` is a result of MatchSavedQueries.

@@ -7,7 +7,9 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
 #include "checkpoint/query_records.h"
+#include "checkpoint/stored_plan.h"
 #include "expression/zone_conversion.h"
+#include "job_change/query_adaptation.h"
 #include "job_change/time_zone_change.h"
 #include "physical/condition_hoisting.h"
 #include "physical/query_nodes.h"
@@ -49,12 +51,11 @@ bool HasZoneCallBelowState(const LogicalNode& node, bool is_below_state = false)
 class StateAdopter {
  public:
   StateAdopter(const PhysicalPlan& plan, const proto::Manifest& manifest, const ProgressList& saved_progress,
-               bool has_failed, std::vector<int> saved_indexes)
+               std::vector<int> saved_indexes)
       : plan_(plan),
         manifest_(manifest),
         saved_(manifest.identity()),
         saved_progress_(saved_progress),
-        has_failed_(has_failed),
         saved_options_(GetPlannerOptions(manifest.spec())),
         earlier_plan_(plan.logical_plan),
         result_{std::move(saved_indexes)},
@@ -141,7 +142,7 @@ class StateAdopter {
       return;
     const HoistedConditions saved_hoisting = GetSavedStart(saved_index).hoisted_conditions;
     const proto::QueryRecord& saved_record = manifest_.spec().queries(saved_index);
-    if (!has_failed_ || !saved_record.has_outline() || CanJoinRunningJob(*query.root) ||
+    if (!saved_record.has_outline() || CanJoinRunningJob(*query.root) ||
         !IsRepair(saved_record.outline(), ComputeOutline(index, saved_hoisting))) {
       return;
     }
@@ -149,6 +150,10 @@ class StateAdopter {
     matched_indexes_.push_back(index);
     earlier_hoistings_[index] = saved_hoisting;
     repaired_indexes_.insert(index);
+    // The names of release 0.4.0 lack the ids of the consumer's inputs, which only its earlier plan gives.
+    if (manifest_.spec().plan().empty()) return;
+    if (const auto stored = AdaptStoredQuery(ReadStoredPlan(manifest_.spec()), saved_index, plan_.logical_plan))
+      earlier_plan_.queries[index].root = stored->unfiltered_root;
   }
 
   // Returns the saved query's watermark. Without one, all its rows are in open windows, and it returns a lower bound of
@@ -307,7 +312,6 @@ class StateAdopter {
   const proto::Manifest& manifest_;
   const proto::PlanIdentity& saved_;
   const ProgressList& saved_progress_;
-  const bool has_failed_;
   const PlannerOptions saved_options_;
   LogicalPlan earlier_plan_;  // With `earlier_hoistings_`, it undoes the edits of the matched queries.
   StateAdoption result_;
@@ -322,8 +326,8 @@ class StateAdopter {
 }  // namespace
 
 StateAdoption AdoptStates(const PhysicalPlan& plan, const proto::Manifest& manifest, const ProgressList& saved_progress,
-                          bool has_failed, std::vector<int> saved_indexes) {
-  return StateAdopter(plan, manifest, saved_progress, has_failed, std::move(saved_indexes)).Adopt();
+                          std::vector<int> saved_indexes) {
+  return StateAdopter(plan, manifest, saved_progress, std::move(saved_indexes)).Adopt();
 }
 
 }  // namespace lockstep

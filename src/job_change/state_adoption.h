@@ -7,7 +7,7 @@
 #include "physical/physical_plan.h"
 
 // Three edits change the state fingerprint of a query although its state keeps its meaning: a time zone with the same
-// offsets during the open windows, an added key condition (plan/key_conditions.h), and the repair of a failed query
+// offsets during the open windows, an added key condition (plan/key_conditions.h), and the repair of a query
 // that cannot be replaced (checkpoint/query_outline.h).
 namespace lockstep {
 
@@ -23,6 +23,6 @@ struct StateAdoption {
 // Extends `saved_indexes` by the queries of `plan` that have a saved fingerprint once such edits are undone.
 // The manifest has the saved spec and identity.
 StateAdoption AdoptStates(const PhysicalPlan& plan, const proto::Manifest& manifest, const ProgressList& saved_progress,
-                          bool has_failed, std::vector<int> saved_indexes);
+                          std::vector<int> saved_indexes);
 
 }  // namespace lockstep

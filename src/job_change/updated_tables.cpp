@@ -4,11 +4,13 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_records.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
+#include "checkpoint/stored_plan.h"
 #include "connectors/skipped_row_ids.h"
 #include "job_change/sink_change.h"
 #include "physical/query_nodes.h"
@@ -63,6 +65,28 @@ const OperatorStep* FindRewritingStep(const PhysicalPlan& plan, int query_index)
     if (step != nullptr && step->can_rewrite_results) return step;
   }
   return nullptr;
+}
+
+// Whether a message key has the same bytes for each value of both types.
+bool HaveSameKeyEncoding(const DataType& earlier, const DataType& type, const std::string& format) {
+  return earlier == type || (earlier.IsInteger() && type.IsInteger() && (format == "json" || format == "csv"));
+}
+
+// Returns the changes of the types of the key columns of `sink`, which has the id of a sink of the `saved` job.
+std::vector<std::string> ListKeyTypeChanges(const TableDefinition& sink, const proto::JobSpec& saved) {
+  if (saved.plan().empty()) return {};
+  const Schema earlier_columns = ReadStoredPlan(saved).tables.at(sink.table_index)->physical_columns;
+  OptionReader options(sink);
+  const std::set<std::string> names = absl::StrSplit(options.FindString(kKeyFieldsOption).value_or(""), ';');
+  std::vector<std::string> changes;
+  for (const Field& column : sink.physical_columns) {
+    const auto earlier = std::ranges::find(earlier_columns, column.name, &Field::name);
+    if (names.contains(column.name) && earlier != earlier_columns.end() &&
+        !HaveSameKeyEncoding(earlier->type, column.type, options.FindString("key.format").value_or(""))) {
+      changes.push_back(fmt::format("the type of key column '{}' of table '{}'", column.name, sink.name));
+    }
+  }
+  return changes;
 }
 
 }  // namespace
@@ -148,7 +172,8 @@ void RequestResultRewrites(const PhysicalPlan& plan, const proto::Manifest& mani
   }
 }
 
-void CheckMessageKeysAreKept(const Query& query, const TableIdentity& saved, const TableIdentity& current) {
+void CheckMessageKeysAreKept(const Query& query, const TableIdentity& saved, const TableIdentity& current,
+                             const proto::JobSpec& saved_spec) {
   const ConnectorTraits traits = GetConnectorTraits(*query.sink);
   if (!traits.upserts_rows || !traits.is_changelog || !query.NeedsOrderedPublication()) return;
   // The rows of a key with a window belong to that window, so later windows may have a key of other columns.
@@ -156,7 +181,9 @@ void CheckMessageKeysAreKept(const Query& query, const TableIdentity& saved, con
   const auto locates_messages = [&](const std::string& key) {
     return key == kKeyFieldsOption ? keeps_key : key.starts_with("key.") || key == "sink.partitioner";
   };
-  const std::vector<std::string> changes = ListTableChanges(saved, CopyOptions(saved, current, locates_messages));
+  std::vector<std::string> changes = ListTableChanges(saved, CopyOptions(saved, current, locates_messages));
+  if (changes.empty() && keeps_key && saved.column_fingerprint() != current.column_fingerprint())
+    changes = ListKeyTypeChanges(*query.sink, saved_spec);
   if (changes.empty()) return;
   throw PlanError(query.location,
                   "after a change of {}, later messages would not replace the earlier ones of their rows. Keep the "
@@ -169,7 +196,7 @@ void CheckUpsertedRowsStayCurrent(const Query& query, const TableIdentity& saved
   if (!GetConnectorTraits(*query.sink).upserts_rows || !query.NeedsOrderedPublication() ||
       !HasReadInput(query, manifest))
     return;
-  CheckMessageKeysAreKept(query, saved, current);
+  CheckMessageKeysAreKept(query, saved, current, manifest.spec());
   if (has_failed || !HasUpdatingResult(*query.root)) return;
   // The order of the key's columns means nothing to a database.
   const auto is_harmless = [&](const std::string& key) {

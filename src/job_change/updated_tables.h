@@ -18,7 +18,7 @@ void CheckUpdatedTableIsComplete(const Query& query, const proto::Manifest& mani
 // Throws PlanError if `query` upserts a topic, and an edit of that sink, from `saved` to `current`, gives a row another
 // message key or partition. The earlier messages may be those of another query.
 void CheckMessageKeysAreKept(const Query& query, const proto::PlanIdentity::Table& saved,
-                             const proto::PlanIdentity::Table& current);
+                             const proto::PlanIdentity::Table& current, const proto::JobSpec& saved_spec);
 
 // Throws PlanError if an edit of the sink of `query`, from `saved` to `current`, would leave rows in it that no later
 // row replaces: under their former message key, or with the former columns of a key that does not change again. The

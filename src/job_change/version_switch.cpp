@@ -95,8 +95,7 @@ class OutgoingVersions {
   const bool starts_switches_;
   const Identity current_ = ComputePlanIdentity(plan_);
   const LogicalPlan stored_plan_ = ReadStoredPlan(saved_.spec());
-  const std::vector<int> saved_indexes_ =
-      MatchSavedQueries(plan_, current_, saved_, saved_.progress(), /*has_failed=*/false).saved_indexes;
+  const std::vector<int> saved_indexes_ = MatchSavedQueries(plan_, current_, saved_, saved_.progress()).saved_indexes;
   // By saved index: the queries that no query of the SQL continues, as outgoing versions if they can be ones.
   std::map<int, std::optional<Query>> candidates_;
 };
@@ -116,9 +115,8 @@ std::vector<Query> ListOutgoingVersions(const PhysicalPlan& plan, const proto::M
 bool IsFinishedVersion(const proto::Manifest& manifest, int index) {
   const proto::QueryRecord& record = manifest.spec().queries(index);
   if (!record.has_version_end()) return false;
-  const int64_t limit = GetMarkerLimit(*manifest.pending().rbegin(), manifest.identity().queries(index).sink_index());
   return record.min_window_start() >= record.version_end().until_window_start() ||
-         std::min(GetSavedWatermark(manifest, index), limit) >= record.version_end().final_watermark();
+         GetCompleteWatermark(manifest, index) >= record.version_end().final_watermark();
 }
 
 bool HasFinishedVersion(const proto::Manifest& manifest) {

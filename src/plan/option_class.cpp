@@ -101,7 +101,7 @@ const std::vector<Rule> kSettingRules = {
      {"lockstep.window-end.after", "lockstep.window-end.until", "table.exec.sink.not-null-enforcer",
       "table.local-time-zone"}},
     // It changes only rows that would fail the job.
-    {kHarmless, {"lockstep.skip.failing-results", kOptionsUnchangedKey}},
+    {kHarmless, {"lockstep.skip.failing-results", kOptionsUnchangedKey, kKeepRefusedQueriesKey}},
     // Values of these that would change a result are refused, or their decisions are recorded.
     {kHarmless,
      {"table.exec.emit.early-fire.enabled", "table.exec.emit.late-fire.enabled", "table.exec.legacy-cast-behaviour",

@@ -42,6 +42,7 @@ const std::map<std::string, std::vector<std::string>>& GetRestrictedSettings() {
       {"table.exec.legacy-cast-behaviour", {"disabled"}},
       {kSkipFailingResultsKey, {"false", "true"}},
       {kOptionsUnchangedKey, {"false", "true"}},
+      {kKeepRefusedQueriesKey, {"false", "true"}},
       {kSkippedHourKey, {"false", "true"}},
       {kNotNullKey, {"error", "drop"}},
       {"table.exec.sink.type-length-enforcer", {"ignore"}},

@@ -17,6 +17,7 @@
 #include "cluster/jobs/partition_discovery.h"
 #include "formats/compression.h"
 #include "job_change/job_change.h"
+#include "job_change/refused_queries.h"
 #include "job_change/version_switch.h"
 #include "migration/job_conversion.h"
 
@@ -43,6 +44,7 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
                        Environment& environment, const StoreTimeGetter& get_store_time, Duration start_time) {
   proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
   const std::string stored_bytes = manifest.SerializeAsString();
+  EnforceRefusalsOfUncheckedJob(manifest);
   if (ConvertManifest(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
   CheckPlanMatchesManifest(*job.plan, manifest);
   const auto open_monitors = [&] {

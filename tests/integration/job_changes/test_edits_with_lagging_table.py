@@ -1,12 +1,18 @@
 """An edit keeps the rows of a leading table that wait for a lagging one before their consumer."""
 
-import json
 import time
 
 import pytest
 from event_jobs import verify_job
-from kafka_driver import Message
-from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
+from tumble_jobs import (
+    UNION_VIEW,
+    EventTopic,
+    declare_sink,
+    format_insert,
+    produce_pairs,
+    read_totals,
+    run_until_window,
+)
 
 COUNT_VIEW = """
 CREATE VIEW {0}_counts AS SELECT window_start, window_end, COUNT(*) AS total
@@ -15,11 +21,6 @@ FROM TUMBLE(TABLE {0}, DESCRIPTOR(ts), INTERVAL '10' SECOND) GROUP BY window_sta
 JOIN_SQL = """
 INSERT INTO totals SELECT b.window_start, b.total + w.total
 FROM bids_counts b JOIN wins_counts w ON b.window_start = w.window_start AND b.window_end = w.window_end;
-"""
-UNION_VIEW = """
-CREATE VIEW events AS
-SELECT k, ts FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY price ORDER BY ts) AS row_num FROM bids) WHERE row_num = 1
-UNION ALL SELECT k, ts FROM wins;
 """
 
 
@@ -40,28 +41,19 @@ def test_a_removed_idle_timeout_keeps_the_results_of_the_leading_table(kafka, dr
     verify_job(tmp_path)
 
 
-def produce_pairs(driver, topic, seconds, first_timestamp_ms):
-    """Each second has two records in consecutive ticks. The second one is 1 s older, and so at the watermark."""
-    messages = []
-    for index in range(2 * seconds.start, 2 * seconds.stop):
-        row = {"k": "a", "price": index, "ms": START_MS + 1000 * (index // 2 + 1 - index % 2)}
-        messages.append(Message(json.dumps(row), 0, timestamp=first_timestamp_ms + 250 * index))
-    driver.produce(topic.name, messages)
-
-
 @pytest.mark.parametrize("edit_count", [1, 2])
 def test_an_added_key_condition_keeps_the_deduplicated_rows_of_the_leading_table(edit_count, kafka, driver, tmp_path):
     bids, wins = EventTopic(kafka, driver), EventTopic(kafka, driver)
     sql = bids.declare_table("bids") + wins.declare_table("wins") + UNION_VIEW + declare_sink("totals")
     first_timestamp_ms = round(time.time() * 1000) - 600_000
-    produce_pairs(driver, bids, range(95), first_timestamp_ms)
-    produce_pairs(driver, wins, range(35), first_timestamp_ms)
+    produce_pairs(driver, bids.name, range(95), first_timestamp_ms)
+    produce_pairs(driver, wins.name, range(35), first_timestamp_ms)
     run_until_window(tmp_path, sql + format_insert("totals"), "totals", 20)
-    produce_pairs(driver, wins, range(35, 55), first_timestamp_ms)
+    produce_pairs(driver, wins.name, range(35, 55), first_timestamp_ms)
     having = "HAVING k <> 'b'"
     run_until_window(tmp_path, sql + format_insert("totals", having=having), "totals", 40, "--allow-changes")
-    produce_pairs(driver, bids, range(95, 125), first_timestamp_ms)
-    produce_pairs(driver, wins, range(55, 125), first_timestamp_ms)
+    produce_pairs(driver, bids.name, range(95, 125), first_timestamp_ms)
+    produce_pairs(driver, wins.name, range(55, 125), first_timestamp_ms)
     having += " AND k <> 'c'" * (edit_count - 1)
     run_until_window(tmp_path, sql + format_insert("totals", having=having), "totals", 110, "--allow-changes")
     assert read_totals(tmp_path, "totals") == {0: 38} | dict.fromkeys(range(10, 120, 10), 40)

@@ -13,6 +13,11 @@ SOURCE_COLUMNS = (
     "k STRING, price INT, ms BIGINT, received_ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), "
     "WATERMARK FOR ts AS ts - INTERVAL '1' SECOND"
 )
+UNION_VIEW = """
+CREATE VIEW events AS
+SELECT k, ts FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY price ORDER BY ts) AS row_num FROM bids) WHERE row_num = 1
+UNION ALL SELECT k, ts FROM wins;
+"""
 
 
 class EventTopic:
@@ -29,6 +34,15 @@ class EventTopic:
         times = [START_MS + second * 1000 for second in seconds]
         rows = [{"k": "a", "price": 1, "ms": time, "received_ms": time + 30_000} | fields for time in times]
         self._driver.produce(self.name, [Message(json.dumps(row), partition) for row in rows])
+
+
+def produce_pairs(driver, topic_name, seconds, first_timestamp_ms, key="a"):
+    """Each second has two records in consecutive ticks. The second one is 1 s older, and so at the watermark."""
+    messages = []
+    for index in range(2 * seconds.start, 2 * seconds.stop):
+        row = {"k": key, "price": index, "ms": START_MS + 1000 * (index // 2 + 1 - index % 2)}
+        messages.append(Message(json.dumps(row), 0, timestamp=first_timestamp_ms + 250 * index))
+    driver.produce(topic_name, messages)
 
 
 def declare_sink(name, directory_name=None, options=None):

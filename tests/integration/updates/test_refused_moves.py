@@ -4,6 +4,7 @@ import json
 
 import pytest
 from background_process import RunningJob
+from event_jobs import ObservedJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, format_options, get_table_options
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
@@ -11,6 +12,7 @@ from upsert_jobs import get_upsert_options
 
 pytestmark = pytest.mark.xdist_group("refused_moves")
 SKIP_SETTING = "SET 'lockstep.skip.failing-results' = 'true';"
+FAILING_KEY = 82616  # The rewrite of 100,000 keys reaches it last.
 
 
 def write_totals_job(directory, kafka, input_topic, sinks, settings=""):
@@ -82,3 +84,50 @@ def test_a_move_repeats_no_row_in_another_sink(kafka, driver, tmp_path, shares_o
     run_until_table(tmp_path, driver, topics[3], table)
     for topic in topics if shares_operator else [topics[0], topics[3]]:
         assert sorted(read_rows(driver, topic)) == list(table.items())
+
+
+def test_skipped_results_are_refused_until_the_rewrite_is_complete(kafka, driver, tmp_path):
+    """Checkpoints usually precede the key that fails the rewrite. If none does, the move itself is refused again."""
+    input_topic, old_topic, new_topic = (create_topic(driver) for _ in range(3))
+    table = dict.fromkeys(range(100_000), 600)
+    produce_events(driver, input_topic, [*((key, 1) for key in table), (FAILING_KEY, -1)])
+    write_totals_job(tmp_path, kafka, input_topic, [(old_topic, "600 / SUM(v)")], SKIP_SETTING)
+    with ObservedJob(tmp_path, "--parallelism", 1) as job:
+        job.wait_for_input(len(table) + 1)
+        job.stop()
+
+    write_totals_job(tmp_path, kafka, input_topic, [(new_topic, "600 / SUM(v)")])
+    options = ["--allow-changes", "--parallelism", 1, "--batch-size", 1, "--checkpoint-interval", "1ms"]
+    assert "by zero" in run_lockstep(tmp_path, "run", "job.sql", *options, expected_status=FAILED_STATUS).stderr
+    write_totals_job(tmp_path, kafka, input_topic, [(new_topic, "600 / SUM(v)")], SKIP_SETTING)
+    error = run_lockstep(tmp_path, "run", "job.sql", "--dry-run", expected_status=REFUSED_STATUS).stderr
+    assert "Move the sink without that setting" in error
+    write_totals_job(tmp_path, kafka, input_topic, [(new_topic, "600 / NULLIF(SUM(v), 0)")])
+    run_until_table(tmp_path, driver, new_topic, table | {FAILING_KEY: None})
+    write_totals_job(tmp_path, kafka, input_topic, [(new_topic, "600 / NULLIF(SUM(v), 0)")], SKIP_SETTING)
+    run_lockstep(tmp_path, "run", "job.sql", "--dry-run")
+
+
+@pytest.mark.parametrize(
+    ("columns", "expression", "expected_table"),
+    [("k INT, v BIGINT", "SUM(v)", {1: 6, 2: 3}), ("k INT, v INT", "10 * SUM(v)", {1: 60, 2: 30})],
+    ids=["wider_column", "other_expression"],
+)
+def test_a_moved_sink_gets_every_key_with_the_new_expressions(
+    columns, expression, expected_table, kafka, driver, tmp_path
+):
+    input_topic, old_topic, new_topic = (create_topic(driver) for _ in range(3))
+    produce_events(driver, input_topic, [(1, 5), (1, 1), (2, 1)])
+    write_totals_job(tmp_path, kafka, input_topic, [(old_topic, "SUM(v)")])
+    run_until_table(tmp_path, driver, old_topic, {1: 6, 2: 1})
+    produce_events(driver, input_topic, [(2, 2)])
+
+    def write_version(topic):
+        write_totals_job(tmp_path, kafka, input_topic, [(topic, expression)])
+        path = tmp_path / "job.sql"
+        path.write_text(path.read_text().replace("totals_0 (k INT, v INT", f"totals_0 ({columns}"))
+
+    write_version(old_topic)
+    assert "this query updates its results" in run_until_error(tmp_path, REFUSED_STATUS)
+    write_version(new_topic)
+    run_until_table(tmp_path, driver, new_topic, expected_table)

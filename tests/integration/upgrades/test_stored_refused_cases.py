@@ -12,31 +12,57 @@ from pathlib import Path
 
 import pytest
 from known_bugs import mark_known_bug
-from lockstep_command import BINARY, PROJECT_ROOT, read_committed_rows
+from lockstep_command import BINARY, PROJECT_ROOT, REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_cases import read_expected_rows
 from recorded_upgrades import get_archive_path
-from refusable_jobs import run_unless_refused
 
 ARCHIVE_PATH = get_archive_path("0.3.0", "refused-cases")
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "refused_cases"
-MARKS_BY_CASE = {
-    "not_null_overflow_in_join_condition": mark_known_bug(249),
-    "float_constants_of_eight_digits": mark_known_bug(326),
-    "double_to_varchar_in_simplified_case": mark_known_bug(366),
-    "negated_test_of_decimal_sample_variance": mark_known_bug(379),
-    "not_null_in_list_exceeds_decimal_precision": mark_known_bug(380),
-    "redundant_null_test_of_sample_variance": mark_known_bug(399),
-    "aggregate_filter_compares_window_bound": mark_known_bug(403),
-    "mini_batch_keeps_late_rows": mark_known_bug(407),
-    "sessions_with_equal_ends": mark_known_bug(421),
+# Whether the rewrite of each case keeps the operators' state.
+CASES = {
+    "not_null_overflow_in_join_condition": True,
+    "float_constants_of_eight_digits": True,
+    "double_to_varchar_in_simplified_case": True,
+    "negated_test_of_decimal_sample_variance": False,
+    "not_null_in_list_exceeds_decimal_precision": True,
+    "redundant_null_test_of_sample_variance": False,
+    "aggregate_filter_compares_window_bound": False,
+    "mini_batch_keeps_late_rows": True,
+    "sessions_with_equal_ends": False,
 }
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=mark) for name, mark in MARKS_BY_CASE.items()])
-def test_a_stored_query_gives_the_rows_of_flink_or_is_refused(name, tmp_path):
-    subprocess.run(["tar", "--extract", "--file", ARCHIVE_PATH, "--strip-components=1", name], cwd=tmp_path, check=True)
-    if run_unless_refused(tmp_path):
-        assert read_committed_rows(tmp_path / "output") == read_expected_rows(CASES_DIRECTORY / name)
+def extract_case(name, directory):
+    subprocess.run(
+        ["tar", "--extract", "--file", ARCHIVE_PATH, "--strip-components=1", name], cwd=directory, check=True
+    )
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_stored_query_is_refused_and_its_rewrite_continues_the_job(name, tmp_path):
+    extract_case(name, tmp_path)
+    assert "cannot continue as it is" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
+    assert not any(read_committed_rows(tmp_path / "output").values())
+
+    rewritten_case = PROJECT_ROOT / "tests" / "cases" / f"{name}_rewritten"
+    shutil.copy(rewritten_case / "job.sql", tmp_path)
+    # A switch needs the earlier plan, which that release has not stored. The job has no open window yet.
+    open_windows = "finish" if CASES[name] else "discard"
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--open-windows", open_windows)
+    rows = read_committed_rows(tmp_path / "output")
+    if name == "not_null_overflow_in_join_condition":  # Its rewrite was recorded with other input.
+        run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+        assert rows == read_committed_rows(tmp_path / "expected")
+    else:
+        assert rows == read_expected_rows(rewritten_case)
+
+
+@mark_known_bug(421)
+def test_the_rewrite_of_a_join_of_sessions_keeps_its_state(tmp_path):
+    name = "sessions_with_equal_ends"
+    extract_case(name, tmp_path)
+    shutil.copy(PROJECT_ROOT / "tests" / "cases" / f"{name}_rewritten" / "job.sql", tmp_path)
+    assert "discarded" not in run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stdout
 
 
 def store_case(name, directory):
@@ -52,7 +78,7 @@ def store_case(name, directory):
 
 def record_archive(directory):
     with tarfile.open(ARCHIVE_PATH, "x:xz") as archive:
-        for name in MARKS_BY_CASE:
+        for name in CASES:
             assert any(store_case(name, directory / name) for _ in range(100)), f"{name} did not stop at its start"
             archive.add(directory / name, name)
 

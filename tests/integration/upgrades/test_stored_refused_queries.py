@@ -1,4 +1,6 @@
-"""A refusal stops only new and edited queries. This program recorded the store of release 0.3.0:
+"""A stored query that would be refused needs its rewrite or a setting.
+
+This program recorded the store of release 0.3.0, and then its continuation by release 0.4.0:
 
 export LOCKSTEP_BINARY=RELEASE PYTHONPATH=tools/servers:tests/integration/support
 python3 tests/integration/upgrades/test_stored_refused_queries.py
@@ -28,16 +30,19 @@ from recorded_savepoints import (
 from recorded_upgrades import get_archive_path
 
 ARCHIVE_PATH = get_archive_path("0.3.0", "refused-queries")
+CONTINUED_ARCHIVE_PATH = get_archive_path("0.4.0", "refused-queries")
 MINI_BATCH = "SET 'table.exec.mini-batch.enabled' = 'true';\n"
 CONSTANT_FILTER = " FILTER (WHERE window_end = window_end)"
 STORED_QUERIES = {
     "deduplication": QUERIES["deduplication"],
     "filtered": format_aggregate(HOP, f"COUNT(*){CONSTANT_FILTER}, MAX(score), MAX(name)"),
 }
+KEEP_SETTING = "SET 'lockstep.upgrade.keep-refused-queries' = 'true';\n"
+REWRITTEN_QUERIES = {name: query.replace(CONSTANT_FILTER, "") for name, query in STORED_QUERIES.items()}
 WARNING = "continues, but a new or edited one would be refused at line"
 
 
-def write_job(directory, queries=STORED_QUERIES, settings=MINI_BATCH):
+def write_job(directory, queries=STORED_QUERIES, settings=MINI_BATCH + KEEP_SETTING):
     (directory / "job.sql").write_text(settings + format_job(queries, queries=queries))
 
 
@@ -50,7 +55,7 @@ def compute_rewritten_rows(directory):
     """The aggregates of the job do not depend on the order of their rows."""
     directory.mkdir()
     write_input(directory)
-    write_job(directory, {name: query.replace(CONSTANT_FILTER, "") for name, query in STORED_QUERIES.items()}, "")
+    write_job(directory, REWRITTEN_QUERIES, "")
     run_lockstep(directory, "reference", "job.sql")
     return read_committed_rows(directory / "output")
 
@@ -62,8 +67,29 @@ def test_a_new_job_is_refused_with_line_and_column(command, tmp_path):
     assert "job.sql:1:5: with 'table.exec.mini-batch.enabled' = 'true'" in error
 
 
+def test_stored_queries_are_refused_and_their_rewrites_lose_no_window(tmp_path):
+    extract_store(tmp_path, CONTINUED_ARCHIVE_PATH)
+    rows = read_committed_rows(tmp_path / "output")
+    for options in (["--dry-run"], [], ["--allow-changes"], ["--store", "restored", "--from-savepoint", "savepoint"]):
+        error = run_lockstep(tmp_path, "run", "job.sql", *options, expected_status=REFUSED_STATUS).stderr
+        assert "job.sql:1:5: with 'table.exec.mini-batch.enabled' = 'true'" in error
+    assert read_committed_rows(tmp_path / "output") == rows
+    run_lockstep(tmp_path, "audit", "job.sql")
+    write_job(tmp_path, REWRITTEN_QUERIES, "")
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--open-windows", "finish")
+    assert read_committed_rows(tmp_path / "output") == compute_rewritten_rows(tmp_path / "rewritten")
+
+
+def test_the_rewrite_of_a_query_without_a_stored_plan_is_told_to_resume_first(tmp_path):
+    extract_store(tmp_path)
+    write_job(tmp_path, REWRITTEN_QUERIES, "")
+    arguments = ["run", "job.sql", "--allow-changes", "--open-windows", "finish"]
+    assert "resume and stop it" in run_lockstep(tmp_path, *arguments, expected_status=REFUSED_STATUS).stderr
+
+
 def test_stored_queries_keep_their_state_and_are_reported(tmp_path):
     extract_store(tmp_path)
+    write_job(tmp_path)
     for options in (["--dry-run"], ["--parallelism", 3]):
         log = run_lockstep(tmp_path, "run", "job.sql", *options).stderr
         assert f"'deduplication' (and 1 more) {WARNING} 1, column 5" in log
@@ -84,14 +110,14 @@ def test_stored_queries_keep_their_state_and_are_reported(tmp_path):
 )
 def test_a_changed_query_is_refused(changed_queries, tmp_path):
     extract_store(tmp_path)
-    write_job(tmp_path, STORED_QUERIES | changed_queries, settings="")
+    write_job(tmp_path, STORED_QUERIES | changed_queries, KEEP_SETTING)
     error = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS).stderr
     assert "this condition on a window bound is constant" in error
 
 
 def test_other_changes_keep_a_stored_query(tmp_path):
     extract_store(tmp_path)
-    write_job(tmp_path, STORED_QUERIES | {"added": QUERIES["tumble_combined"]}, settings="")
+    write_job(tmp_path, STORED_QUERIES | {"added": QUERIES["tumble_combined"]}, KEEP_SETTING)
     log = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes").stderr
     assert f"'filtered' {WARNING}" in log
     assert "mini-batch" not in log
@@ -102,6 +128,7 @@ def test_other_changes_keep_a_stored_query(tmp_path):
 
 def test_a_cluster_admits_the_queries_only_with_their_savepoint(tmp_path):
     extract_store(tmp_path)
+    write_job(tmp_path)
     shutil.rmtree(tmp_path / ".lockstep")
     with start_cluster(tmp_path, 2):
         wait_for_nodes(tmp_path, 2)
@@ -114,16 +141,21 @@ def test_a_cluster_admits_the_queries_only_with_their_savepoint(tmp_path):
 def test_queries_of_earlier_releases_count_as_stored(release, tmp_path):
     extract_store(tmp_path, SAVEPOINT_DIRECTORY / f"{release}-native.tar.xz")
     confirm_options(tmp_path)
-    (tmp_path / "job.sql").write_text(MINI_BATCH + (tmp_path / "job.sql").read_text())
+    (tmp_path / "job.sql").write_text(MINI_BATCH + KEEP_SETTING + (tmp_path / "job.sql").read_text())
     assert WARNING in run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stderr
 
 
 def record_archive(directory):
-    write_input(directory)
-    write_job(directory)
+    is_continued = ARCHIVE_PATH.exists()
+    if is_continued:
+        extract_store(directory)
+        shutil.rmtree(directory / "savepoint")
+    else:
+        write_input(directory)
+        write_job(directory, settings=MINI_BATCH)
     run_until_event(directory, STOP_EVENT_COUNT)
     run_lockstep(directory, "savepoint", "create", "savepoint")
-    with tarfile.open(ARCHIVE_PATH, "x:xz") as archive:
+    with tarfile.open(CONTINUED_ARCHIVE_PATH if is_continued else ARCHIVE_PATH, "x:xz") as archive:
         for name in ["job.sql", ".lockstep", "savepoint", "output"]:
             archive.add(directory / name, name)
 
