@@ -30,7 +30,7 @@ The median backlog run, and the live run. Times of the backlog are seconds since
 | Phase | Half | 90% | Last | Tail | Computing | Sending and receiving (tunnel) | Other | Disk | Taken by the host | Waiting, and for what | Why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | Open the partitions | 0.0 | 0.0 | 0.1 | 0.1 | | | | | | | |
-| Read, exchange and aggregate | 32.9 | 33.2 | 33.3 | 0.1 | 19% | 6% | 7% | 0% | 17% | 50%. An epoch waited for other nodes 94% of the time, and for its own input 5%. | All advance in step. One slow machine set the pace: it lost 41% of its CPU time to the host, and waited for its fetches 52% of the time; ten others did so at most 1%. Input differed by 3% between nodes. |
+| Read, exchange and aggregate | 32.9 | 33.2 | 33.3 | 0.1 | 19% | 6% | 7% | 0% | 17% | 50%. An epoch waited for other nodes 94% of the time, and for its own input 5%. | All advance in step. One slow machine set the pace: it lost 41% of its CPU time to the host, and waited for its fetches 52% of the time; eleven others did so at most 1%. Input differed by 3% between nodes. |
 | Save the last checkpoint, from 35.8 s | 36.4 | 43.2 | 43.4 | 0.2 | 4% | 3% | 6% | 0% | 14% | 73%, for the store, whose servers had 18% of their CPU time left. | Waiting for the store. This phase took 2.7 and 3.2 s in the other runs, but began later. |
 | Publish to Kafka | 67.3 | 71.8 | 71.8 | 0.0 | 3% | 3% | 7% | 0% | 13% | 74%, for reads from the store. Its three servers each sent 295 MB/s throughout; the brokers were 6% busy. | Waiting for the store. The same two nodes, one of them the leader, were last in all three runs, with no more stolen time than others. |
 | Finish | | | 73.5 | | | | | | | | |
