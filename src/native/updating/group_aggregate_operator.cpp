@@ -30,6 +30,15 @@ std::vector<size_t> ListSignedZeroCalls(const GroupAggregateNode& aggregate) {
   return indexes;
 }
 
+// Negative values down to -`max_magnitude` count too.
+bool ContainsNegativeZero(const Column& values, double max_magnitude) {
+  for (size_t row = 0; row < values.size(); ++row) {
+    const double value = values.data<double>()[row];
+    if (std::abs(value) <= max_magnitude && std::signbit(value) && !values.IsNull(row)) return true;
+  }
+  return false;
+}
+
 // Compares as Flink's RecordEqualiser does: 0.0 equals -0.0, and NaN equals nothing.
 bool HasEqualResults(std::span<const ColumnPtr> left, std::span<const ColumnPtr> right, size_t row) {
   return std::ranges::equal(left, right, [&](const ColumnPtr& left_column, const ColumnPtr& right_column) {
@@ -39,7 +48,8 @@ bool HasEqualResults(std::span<const ColumnPtr> left, std::span<const ColumnPtr>
   });
 }
 
-// A GroupAggregateNode whose DISTINCT calls read the columns that DistinctFilters append to the input. Immutable.
+// A GroupAggregateNode whose DISTINCT calls read the columns that DistinctFilters append to the input. It serves one
+// operator, and only the thread of that operator imports records.
 class GroupProgram final : public RecordCodec {
  public:
   explicit GroupProgram(const LogicalNode& node)
@@ -57,16 +67,14 @@ class GroupProgram final : public RecordCodec {
       columns.push_back(ComputeCallResults(calls_[index], SelectElements(partials, accumulators_by_call_[index])));
   }
 
+  // The state of release 0.4.0 can have a -0.0 without the mark of ExposeEachChange.
+  bool has_imported_negative_zero() const { return has_imported_negative_zero_; }
+
   // Whether a result of ListSignedZeroCalls can become -0.0 through one of `rows`.
   bool CanGiveNegativeZero(const Batch& rows) const {
     return std::ranges::any_of(signed_zero_calls_, [&](size_t index) {
-      const Column& values = *rows.columns[calls_[index].argument_column];
       const double max_magnitude = calls_[index].function == AggregateFunction::kAvg ? kMaxUnderflowingMagnitude : 0;
-      for (size_t row = 0; row < rows.row_count; ++row) {
-        const double value = values.data<double>()[row];
-        if (std::abs(value) <= max_magnitude && std::signbit(value) && !values.IsNull(row)) return true;
-      }
-      return false;
+      return ContainsNegativeZero(*rows.columns[calls_[index].argument_column], max_magnitude);
     });
   }
 
@@ -97,6 +105,11 @@ class GroupProgram final : public RecordCodec {
   void ImportRecords(std::span<const ColumnPtr> columns, std::span<char* const> records,
                      uint64_t& heap_bytes) const override {
     layout_.MergeAllRows(columns, records, heap_bytes);
+    const std::vector<ColumnPtr> partials(columns.begin(), columns.end());
+    for (const size_t index : signed_zero_calls_) {
+      has_imported_negative_zero_ |= ContainsNegativeZero(
+          *ComputeCallResults(calls_[index], SelectElements(partials, accumulators_by_call_[index])), 0);
+    }
   }
 
   void ResetRecord(char* record, uint64_t& heap_bytes) const override { layout_.Reset(record, heap_bytes); }
@@ -135,6 +148,7 @@ class GroupProgram final : public RecordCodec {
   std::vector<std::vector<int>> accumulators_by_call_;
   std::vector<DistinctFilter::Definition> distinct_filters_;
   RecordLayout layout_;
+  mutable bool has_imported_negative_zero_ = false;
 };
 
 class GroupAggregateOperator final : public UpdatingOperator {
@@ -158,6 +172,12 @@ class GroupAggregateOperator final : public UpdatingOperator {
     if (!exposes_each_change() && program_->CanGiveNegativeZero(rows)) ExposeEachChange();
     VisitChunks(rows, output, [&](size_t first_row, std::span<uint32_t> slots, std::span<char*> records) {
       if (exposes_each_change()) return UpdateComparingZeros(rows, first_row, slots, records, output);
+      if (program_->has_imported_negative_zero()) {
+        ExposeEachChange();  // This chunk can still repeat a key.
+        for (size_t index = 0; index < slots.size(); ++index)
+          UpdateComparingZeros(rows, first_row + index, slots.subspan(index, 1), records.subspan(index, 1), output);
+        return;
+      }
       table().MarkChanged(slots, records);
       table().MarkPending(slots, records);
       // Only the first row of a group can find it expired, so all resets can precede the updates.

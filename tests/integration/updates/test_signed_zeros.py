@@ -6,6 +6,9 @@ import pytest
 from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options, write_job
+from lockstep_command import run_lockstep
+from recorded_negative_zero import JOB_NAME, JOB_TEMPLATE
+from recorded_upgrades import extract_archive
 from upsert_jobs import get_upsert_options
 
 KEY_COUNT = 20
@@ -39,3 +42,10 @@ def test_the_earlier_zero_stays_through_rescaling(kafka, driver, tmp_path):
     add_to_each_key(0.0, last_key=-2, parallelism=3)
     add_to_each_key(0.0, last_key=-3, parallelism=2)
     assert [read_totals()[key] for key in range(KEY_COUNT)] == ["-0.0"] * KEY_COUNT
+
+
+def test_a_negative_zero_of_an_earlier_release_stays(tmp_path):
+    """The resumed job reads only terms of 0.0, so it prints no change."""
+    extract_archive(tmp_path, "0.4.0", JOB_NAME)
+    (tmp_path / "job.sql").write_text(JOB_TEMPLATE.format(is_real_time="false"))
+    assert '"total":0.0' not in run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2).stdout
