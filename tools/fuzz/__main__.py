@@ -130,7 +130,9 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
         return found is not None and found.kind == difference.kind
 
     if arguments.shrink_timeout > 0:
-        check_job(arguments, Shrinker(job, shows_difference, arguments.shrink_timeout).shrink_job(), failure_directory)
+        # Without some of its overrides, a job can differ from Flink by design.
+        shrinker = Shrinker(job, shows_difference, arguments.shrink_timeout, keeps_overrides=arguments.link == "flink")
+        check_job(arguments, shrinker.shrink_job(), failure_directory)
     return SeedResult(counts, failure=f"{failure_directory}: {(failure_directory / 'difference.txt').read_text()}")
 
 

@@ -46,6 +46,8 @@ def generate_table(random: Random, name: str, uses_append_order: bool, start: da
 class ChainBuilder(ViewList):
     """Each method adds views over `source` and returns the name of the last."""
 
+    allows_order_use = True  # Whether a function may show the order of rows with equal times or in one window.
+
     def __init__(self, random: Random, sink_name: str, key_count: int) -> None:
         super().__init__(sink_name)
         self.random = random
@@ -117,12 +119,14 @@ class ChainBuilder(ViewList):
         )
 
     def add_over(self, source: str) -> str:
-        window = f"PARTITION BY k ORDER BY ts {self.random.choice(FRAMES)}"
+        frames = [frame for frame in FRAMES if self.allows_order_use or not frame.startswith("ROWS")]
+        window = f"PARTITION BY k ORDER BY ts {self.random.choice(frames)}"
         return self.add_view(f"SELECT k, SUM(n) OVER ({window}) AS n, ts FROM {source}")
 
     def add_aggregate(self, source: str) -> str:
         window = self.random.choice((TUMBLE, TUMBLE, HOP, CUMULATE, SESSION))
-        calls = ["SUM(n)", "COUNT(DISTINCT n)", *(["FIRST_VALUE(n)", "LAST_VALUE(n)"] if window == TUMBLE else [])]
+        calls = ["SUM(n)", "COUNT(DISTINCT n)"]
+        calls += ["FIRST_VALUE(n)", "LAST_VALUE(n)"] if window == TUMBLE and self.allows_order_use else []
         rows = window.format(source, 1 if window == SESSION else 2)
         return self.add_view(
             f"SELECT k, {self.random.choice(calls)} AS n, window_time AS ts FROM {rows} GROUP BY k, {WINDOW_COLUMNS}"

@@ -13,7 +13,18 @@ from .declared_stops import find_declared_reason
 from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, classify_exit, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job, Output, write_json_lines
-from .outcome import CRASHED, FAILED, FINISHED, OVER_LIMIT, REFUSED, Difference, Outcome, compare_outcomes
+from .outcome import (
+    CRASHED,
+    FAILED,
+    FINISHED,
+    OVER_LIMIT,
+    REFUSED,
+    Difference,
+    Outcome,
+    compare_outcomes,
+    list_differing_sinks,
+    remove_sinks,
+)
 from .queries import ATTACHED_SESSION
 from .regular_join_jobs import TTL_ABOVE_REGULAR_JOIN
 from .relations import DERIVED_STREAM
@@ -29,6 +40,8 @@ FLINK_FAILURES = {
     'RowData.getTimestamp(int, int)" is null': "NULL time attribute in a sink",
     "Character N is neither a decimal digit": "cast of NaN in an unused column",
 }
+# Further runs of a job that differs. Nothing orders the copies of a row that reaches an operator over two paths.
+FLINK_REPEAT_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -98,7 +111,22 @@ class FlinkLink:
         if expected.status != FAILED and NULL_EVENT_TIME_MESSAGE in outcome.message:
             return CaseResult(None, outcome, {}, Counter(["jobs failed by Lockstep only: NULL event time"]))
         counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
-        return CaseResult(compare_outcomes(expected, outcome), outcome, report, counts)
+        varying_sinks = self.find_varying_sinks(case, expected, outcome)
+        counts["queries whose rows vary in Flink"] += len(varying_sinks)
+        stable_outcomes = (remove_sinks(rows, varying_sinks) for rows in (expected, outcome))
+        return CaseResult(compare_outcomes(*stable_outcomes), outcome, report, counts)
+
+    def find_varying_sinks(self, case: Path, expected: Outcome, actual: Outcome) -> set[str]:
+        """Returns the sinks that differ from `actual`, and whose rows Flink does not repeat."""
+        if expected.status != FINISHED or actual.status != FINISHED:
+            return set()
+        differing_sinks = list_differing_sinks(expected, actual)
+        varying_sinks: set[str] = set()
+        for _ in range(FLINK_REPEAT_COUNT):
+            if varying_sinks == differing_sinks or (repeated := self.oracle.run_case(case)).status != FINISHED:
+                break
+            varying_sinks |= differing_sinks & list_differing_sinks(expected, repeated)
+        return varying_sinks
 
 
 def generate_run_options(random: Random, job: Job) -> list[str]:

@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 FINISHED = "finished"
@@ -58,15 +58,24 @@ def read_sink_directories(directory: Path) -> dict[str, Counter[bytes]]:
     return {sink.name: count_lines(list(sink.glob("[!._]*"))) for sink in sinks}
 
 
+def list_differing_sinks(first: Outcome, second: Outcome) -> set[str]:
+    sinks = first.rows.keys() | second.rows.keys()
+    return {sink for sink in sinks if first.rows.get(sink, Counter()) != second.rows.get(sink, Counter())}
+
+
+def remove_sinks(outcome: Outcome, sinks: set[str]) -> Outcome:
+    return replace(outcome, rows={sink: rows for sink, rows in outcome.rows.items() if sink not in sinks})
+
+
 def compare_outcomes(expected: Outcome, actual: Outcome) -> Difference | None:
     if expected.status != actual.status or actual.status == CRASHED:
         kind = f"expected {expected.status}, but {actual.status}"
         return Difference(kind, f"{kind}: {actual.message or expected.message}")
-    for sink in sorted(expected.rows.keys() | actual.rows.keys()):
-        expected_rows, actual_rows = (outcome.rows.get(sink, Counter()) for outcome in (expected, actual))
-        if expected_rows != actual_rows:
-            lines = [f"rows differ in {sink}"]
-            for label, rows in (("missing", expected_rows - actual_rows), ("extra  ", actual_rows - expected_rows)):
-                lines += [f"  {label} {row.decode(errors='replace')}" for row in itertools.islice(sorted(rows), 3)]
-            return Difference("rows differ", "\n".join(lines))
-    return None
+    sink = min(list_differing_sinks(expected, actual), default=None)
+    if sink is None:
+        return None
+    expected_rows, actual_rows = (outcome.rows.get(sink, Counter()) for outcome in (expected, actual))
+    lines = [f"rows differ in {sink}"]
+    for label, rows in (("missing", expected_rows - actual_rows), ("extra  ", actual_rows - expected_rows)):
+        lines += [f"  {label} {row.decode(errors='replace')}" for row in itertools.islice(sorted(rows), 3)]
+    return Difference("rows are missing" if expected_rows - actual_rows else "rows are extra", "\n".join(lines))

@@ -110,7 +110,10 @@ class QueryGenerator:
         expressions = [f"{expression} AS {column.name}" for expression, column in projections]
         where = f" WHERE {generate_condition(self.random, source.columns)}" if self.draw_flag(0.6) else ""
         forwarded = self.drop_columns(source.columns)
-        select = f"SELECT {join_names(forwarded, *expressions, source.format_time_columns())} FROM {source.name}"
+        from_clause = source.name
+        if source.window is None and self.draw_planner_flag(0.005):
+            from_clause = f"(SELECT *, ROW_NUMBER() OVER (ORDER BY ts) AS unused_rank FROM {source.name})"
+        select = f"SELECT {join_names(forwarded, *expressions, source.format_time_columns())} FROM {from_clause}"
         columns = (*forwarded, *(column for _, column in projections))
         return self.add_step(select + where, replace(source, columns=columns))
 
@@ -208,7 +211,11 @@ class QueryGenerator:
             a, b = self.random.choice(pairs)
             conditions.append(f"l.{a.name} {self.random.choice(('<', '>=', '<>'))} r.{b.name}")
         select_list, columns = [], []
-        for alias, side in (("l", left), ("r", right)):
+        sides = [("l", left), ("r", right)]
+        if all(any(column.is_key for column in side.columns) for _, side in sides) and self.draw_planner_flag(0.04):
+            self.operators.add("join with an unused input")
+            sides.pop(0 if join_type == "RIGHT" else 1)
+        for alias, side in sides:
             for column in side.columns:
                 if column.is_key or self.draw_flag(0.5):
                     columns.append(replace(column, name=self.create_name("j")))

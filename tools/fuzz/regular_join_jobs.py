@@ -48,7 +48,8 @@ class RegularJoinBuilder(ChainBuilder):
             self.table_names.add(DIMENSION)
             self.operators.add("table without a watermark")
             return DIMENSION
-        self.remaining_count = self.random.choice((0, 0, 1) if self.is_for_flink else (0, 0, 1, 1, 3))
+        self.remaining_count = self.random.choice((0, 0, 1, 1, 3))
+        self.allows_order_use = not self.is_for_flink or self.remaining_count <= 1
         return self.add_stream(max_length=3)
 
     def add_regular_join(self, source: str) -> str:

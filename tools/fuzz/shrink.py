@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import TypeVar
 
-from .job import Job, PartitionEntry
+from .job import Job, Override, PartitionEntry
 
 Item = TypeVar("Item")
 
@@ -13,7 +13,10 @@ Item = TypeVar("Item")
 class Shrinker:
     """Tries candidates with `shows_difference` until none is smaller or `timeout` seconds have passed."""
 
-    def __init__(self, job: Job, shows_difference: Callable[[Job], bool], timeout: float) -> None:
+    def __init__(
+        self, job: Job, shows_difference: Callable[[Job], bool], timeout: float, keeps_overrides: bool
+    ) -> None:
+        self.keeps_overrides = keeps_overrides
         self.job = job
         self.shows_difference = shows_difference
         self.deadline = time.monotonic() + timeout
@@ -43,15 +46,19 @@ class Shrinker:
     def shrink_records(self) -> None:
         tables = self.job.list_used_tables()
 
-        def build_job(entries: Sequence[tuple[str, int, PartitionEntry]]) -> Job:
+        entries = [(t.name, index, entry) for t in tables for index, part in enumerate(t.partitions) for entry in part]
+        fixed_numbers = {
+            n for n, (_, _, entry) in enumerate(entries) if self.keeps_overrides and isinstance(entry, Override)
+        }
+
+        def build_job(numbers: Sequence[int]) -> Job:
             partitions: dict[str, list[list[PartitionEntry]]] = {t.name: [[] for _ in t.partitions] for t in tables}
-            for name, index, entry in entries:
+            for name, index, entry in (entries[number] for number in sorted(fixed_numbers.union(numbers))):
                 partitions[name][index].append(entry)
             shrunk_tables = (replace(t, partitions=tuple(map(tuple, partitions[t.name]))) for t in tables)
             return replace(self.job, tables=tuple(shrunk_tables))
 
-        entries = [(t.name, index, entry) for t in tables for index, part in enumerate(t.partitions) for entry in part]
-        self.shrink_items(entries, build_job, min_count=0)
+        self.shrink_items([n for n in range(len(entries)) if n not in fixed_numbers], build_job, min_count=0)
 
     def shrink_job(self) -> Job:
         self.shrink_items(self.job.queries, lambda queries: replace(self.job, queries=queries), min_count=1)
