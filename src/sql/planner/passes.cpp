@@ -13,6 +13,7 @@
 #include "sql/planner/regular_join_refusals.h"
 #include "sql/planner/result_key.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/selected_nulls.h"
 #include "sql/planner/sink_key.h"
 #include "sql/refusals/refusal_rules.h"
 #include "sql/relation/relation_verification.h"
@@ -225,6 +226,8 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"FindUnguardedJoinOverflows", AddOperatorRefusals<FindUnguardedJoinOverflows>},
     {"FindConfusableSessions", AddOperatorRefusals<FindConfusableSessions>},
     {"GuardResultOverflows", RewriteRoot<GuardResultOverflows>},
+    {"ResolveSelectedNulls",
+     [](QueryState& state) { state.query.root = ResolveSelectedNulls(state.query.root, state.input); }},
     {"ReplaceKeyAverages", RewriteRoot<ReplaceKeyAverages>},
     {"RestrictWindowEnds", ApplyWindowEndBounds},
     {"CheckSurrogateUses",

@@ -92,7 +92,8 @@ LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root);
 std::vector<Refusal> FindUnguardedJoinOverflows(const LogicalNodePtr& root);
 
 // Fails the job at a record whose unpaired surrogate, which Lockstep takes for '?', can change a value before the first
-// exchange, or the text that `root` writes to `sink`. It adds only CalcNode::checks, and renames no state.
+// exchange, or the text that `root` writes to `sink`. Where Flink's value is known, it computes that instead.
+// It renames no state.
 LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinition* sink = nullptr);
 
 // Applies AggregateCall::key_replacement to the result of GuardResultOverflows. If the replacement is unknown or would
