@@ -132,7 +132,8 @@ def test_a_record_for_a_paused_broker_makes_no_other_record_late(tmp_path):
         verify_job(tmp_path)
 
 
-def test_records_of_an_outage_take_effect_together_in_a_job_that_starts_during_it(tmp_path):
+@pytest.mark.parametrize("reconnects_last", [False, True])
+def test_records_of_an_outage_take_effect_together_in_a_job_that_starts_during_it(reconnects_last, tmp_path):
     """Flink reads the retried records at once, before its watermark can pass the straggler among them."""
     with KafkaCluster(tmp_path / "kafka") as kafka, KafkaDriver(kafka.get_bootstrap_servers()) as driver:
         topic = EventTopic(kafka, driver)
@@ -142,8 +143,11 @@ def test_records_of_an_outage_take_effect_together_in_a_job_that_starts_during_i
         with RunningJob(tmp_path) as job:
             job.wait_until(lambda: "Connection refused" in job.read_log(), "a failed connection")
             messages = make_delayed_messages()
+            if reconnects_last:
+                job.process.send_signal(signal.SIGSTOP)
             kafka.brokers[0].start()
             driver.produce(topic.name, messages, {"linger.ms": 1000})
+            job.process.send_signal(signal.SIGCONT)
             job.wait_until(lambda: 10 in read_totals(tmp_path, "totals"), "window 10")
             job.stop()
         assert read_totals(tmp_path, "totals")[10] == 2

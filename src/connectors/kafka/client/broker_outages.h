@@ -16,11 +16,14 @@ struct BrokerOutage {
   int64_t readable_time_ms = 0;  // Of a record that was sent during the outage and is read now.
 };
 
-// The last period in which calls to each broker kept failing. It outlives the attempts of a job, which a long outage
-// restarts. Thread-safe.
+// The last period in which calls to each broker kept failing. Thread-safe.
 class BrokerOutages {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
+
+  // All clients share it, because a long outage is seen by the leader's listings, and ends before an attempt compiles
+  // the plan whose reader needs it.
+  static BrokerOutages& GetProcessInstance();
 
   // Calls have been running since `start_time`.
   void RecordFailure(const BrokerAddress& address, TimePoint start_time);
