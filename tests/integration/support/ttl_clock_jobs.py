@@ -2,6 +2,8 @@
 
 export LOCKSTEP_BINARY=RELEASE PYTHONPATH=tools/servers:tests/integration/support
 python3 tests/integration/support/ttl_clock_jobs.py
+
+It records only the archives that do not exist.
 """
 
 import json
@@ -19,6 +21,7 @@ from lockstep_command import read_committed_rows
 from recorded_savepoints import BROKER_SETTINGS, SAVEPOINT_DIRECTORY, SERVERS_VARIABLE, START_MS, get_kafka_table
 
 ARCHIVE_PATH = SAVEPOINT_DIRECTORY / "ttl-clock-0.4.0.tar.xz"
+STAMP_ARCHIVE_PATH = SAVEPOINT_DIRECTORY / "ttl-stamps-0.4.0.tar.xz"
 OPERATOR_KINDS = ["native", "reference"]
 MINUTE_MS = 60_000
 DAY_MS = 24 * 60 * MINUTE_MS
@@ -123,21 +126,33 @@ def record_jobs(directory, driver, operator_kind):
         run_until_input(job_directory, minute + 1, *options)
 
 
-def record_archive(directory):
+def record_stamped_job(directory, driver, operator_kind):
+    """The file's rows are half a TTL older than the topic's first record."""
+    name = f"stamped-{operator_kind}"
+    driver.create_topic(f"{name}-events", settings={"retention.ms": -1})
+    write_ttl_job(directory / name, {"events": get_topic_options(f"{name}-events")}, {"joined": JOIN})
+    write_campaigns(directory / name, [-30 * MINUTE_MS] * 3)
+    produce_minutes(driver, f"{name}-events", [0], id_=2)
+    run_until_input(directory / name, 4, "--operators", operator_kind)
+
+
+def record_archive(directory, archive_path, record_function):
     with (
         KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS) as cluster,
         KafkaDriver(cluster.get_bootstrap_servers()) as driver,
     ):
         os.environ[SERVERS_VARIABLE] = cluster.get_bootstrap_servers()
         for operator_kind in OPERATOR_KINDS:
-            record_jobs(directory, driver, operator_kind)
+            record_function(directory, driver, operator_kind)
         cluster.brokers[0].stop(signal.SIGTERM)
-    with tarfile.open(ARCHIVE_PATH, "x:xz") as archive:
+    with tarfile.open(archive_path, "x:xz") as archive:
         for pattern in ["*/job.sql", "*/campaigns", "*/.lockstep", "*/output", "kafka/node-0"]:
             for path in directory.glob(pattern):
                 archive.add(path, path.relative_to(directory))
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        record_archive(Path(temporary_directory))
+    for missing_path, function in [(ARCHIVE_PATH, record_jobs), (STAMP_ARCHIVE_PATH, record_stamped_job)]:
+        if not missing_path.exists():
+            with tempfile.TemporaryDirectory() as temporary_directory:
+                record_archive(Path(temporary_directory), missing_path, function)

@@ -6,12 +6,14 @@ import pytest
 from event_jobs import read_audit, verify_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
+from known_bugs import mark_known_bug
 from recorded_savepoints import BROKER_SETTINGS, SERVERS_VARIABLE
 from ttl_clock_jobs import (
     ARCHIVE_PATH,
     DAY_MS,
     FUTURE_DAYS,
     OPERATOR_KINDS,
+    STAMP_ARCHIVE_PATH,
     produce_minutes,
     read_numbers,
     run_until_input,
@@ -21,10 +23,10 @@ pytestmark = pytest.mark.xdist_group("legacy_ttl_clock")
 
 
 @pytest.fixture(scope="module")
-def recorded_jobs(require_micromamba, tmp_path_factory):
-    """Returns the directory of the jobs, and a driver of their broker."""
+def recorded_jobs(request, require_micromamba, tmp_path_factory):
+    """Returns the directory of the jobs, and a driver of their broker. A parameter names another archive."""
     directory = tmp_path_factory.mktemp("legacy-ttl-clock")
-    subprocess.run(["tar", "--extract", "--file", ARCHIVE_PATH], cwd=directory, check=True)
+    subprocess.run(["tar", "--extract", "--file", getattr(request, "param", ARCHIVE_PATH)], cwd=directory, check=True)
     with (
         KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS) as cluster,
         KafkaDriver(cluster.get_bootstrap_servers()) as driver,
@@ -69,3 +71,9 @@ def test_a_clock_and_passes_in_the_future_return_to_the_present(resume_job):
 def test_an_earlier_change_of_the_order_keeps_the_clock_of_append_order(resume_job):
     directory = resume_job("reordered", 2, [2, 61], append_delay_ms=DAY_MS)
     assert read_numbers(directory, "first_rows") == [0, 1, 61]
+
+
+@mark_known_bug(512)
+@pytest.mark.parametrize("recorded_jobs", [STAMP_ARCHIVE_PATH], ids=["stamps"], indirect=True)
+def test_rows_that_were_stamped_with_their_event_times_live_for_a_whole_ttl(resume_job):
+    assert read_numbers(resume_job("stamped", 4, [40], id_=2), "joined") == [0, 40]
