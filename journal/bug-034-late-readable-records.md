@@ -109,3 +109,16 @@ It compares the chunk's summaries, visits rows only if those allow a straggler, 
 so it can cause a warning that was not needed.
 
 The two expected failures now assert the report, and that `LogAppendTime` and the live job's overrides give the rows that they demanded.
+
+## After the fixes of bugs 507 to 509
+
+| Cause of a difference between a live job and a backlog | State |
+|---|---|
+| A transaction's commit time | Removed by [bug 507](bug-507-transaction-commit-times.md), unless its `CreateTime` is over an hour older than its marker |
+| A quota, or a start during an outage, taken for a delay | Removed by [bug 508](bug-508-false-outages.md) |
+| A minority of wrong node clocks | Removed by bugs [509](bug-509-one-fast-clock.md) and [664](bug-664-fast-clock-of-two.md) |
+| Anything with `LogAppendTime` | Removed; `simulate --kind timing` compares it with the log alone |
+| With `CreateTime`: a producer's delay, a broker's outage or a wrong producer clock, while no node was caught up | Remains |
+
+Both expected failures still fail, and `tools.live_lateness` was not run again. The last row has no fix that keeps live Flink's rows: two histories with different live rows leave the same log
+([bug 125](bug-125-backfill-with-wrong-producer-clocks.md)). A live job could ignore what it observes, and would then equal its backlog, but it would drop the stragglers that the first table above shows it to keep.

@@ -13,3 +13,6 @@ No fix was built. These were considered on paper:
 | Derive the deferral from the append timestamps | It is the likely fix, but it amounts to append order, which is the default for Kafka and has no such rule. |
 
 `test_a_backlog_defers_a_jump_as_a_live_job_does_in_watermark_order` is expected to fail.
+
+A second analysis found no smaller fix. A jump that the record's own Kafka timestamp confirms could take effect at once in both, but the live job would then drop stragglers that it and Flink keep, and the rule would not catch
+a wrong event time in history. Any rule that equals the live job needs the other partitions' watermarks as of each append time.

@@ -1,6 +1,6 @@
 # Bug 653: one old timestamp in a topic's first record expires a joined file
 
-Found by the tester of the timing fixes. It is the remainder of bug 511, and it is open.
+Found by the tester of the timing fixes. It is the remainder of bug 511.
 
 ## How it showed
 
@@ -10,11 +10,22 @@ A live job joined a file with an empty `CreateTime` topic under a TTL of 1 h. Th
 
 The TTL clock starts at the first timestamp, so the second record advances it by 2 h. Nothing raises the first record, because its table has no clock yet.
 
-## State
+## Fix
 
-No fix was built. A live job knows that the partition was empty a moment ago, and could raise the record to the present. That would also merge a history that is loaded into a running job's empty topic into
-one tick, and a backlog cannot tell the two cases apart (bug 34).
+While a table with a TTL has no clock, node 0 notes when all its partitions were last confirmed to be empty (`PipelinePlan::empty_time_ms`). A producer's timestamp that is older than this by more than
+the retry timeout is raised to it, with an ordinary `raise_clock`. The time is the earliest of the middle clocks and the store's.
+
+| Option, on paper | Why not |
+|---|---|
+| Stamp a file's rows with the job's start, as Flink does | A backfill would no longer have the live job's rows. |
+| Raise every timestamp that is over the append delay old | A node that is seconds ahead would shift the whole table. |
+| Record the time in the first listing | It would be one node's clock, in a descriptor that successors and edits inherit. |
+
+## Cost
+
+History that is loaded into the empty topic of a running job no longer moves its TTL clock, as in Flink, so that state stays. If the job's first read already finds the old record, it cannot tell that from history,
+which is [bug 34](bug-034-late-readable-records.md).
 
 ## Test
 
-`test_an_old_timestamp_expires_no_row_of_a_file[first]` in `test_old_first_timestamp.py` is expected to fail.
+`test_old_first_timestamp.py`. Checkpoints do not store the time yet, so its test with a stop before the first record is expected to fail.

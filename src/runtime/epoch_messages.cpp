@@ -24,7 +24,7 @@ auto TieReportFields(Report& report) {
 template <typename Plan>
 auto TiePlanFields(Plan& plan) {
   return std::pair(std::tie(plan.cut, plan.idle_watermark, plan.proposed.watermark, plan.proposed.has_backlog),
-                   std::tie(plan.clocks, plan.delayed_step));
+                   std::tie(plan.clocks, plan.delayed_step, plan.empty_time_ms));
 }
 
 template <typename Fields, typename Message>

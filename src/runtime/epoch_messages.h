@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -33,7 +34,7 @@ enum class FrameKind : uint8_t {
 // Some partitions of a table in append order, at the end of one step.
 struct StepSummary {
   int64_t step = 0;
-  int64_t min_active_watermark = kMaxWatermark;
+  int64_t min_active_watermark = kMaxWatermark;  // Includes the limits of idle partitions.
   int64_t max_watermark = kMinWatermark;
   bool has_active_partition = false;
   bool has_rows = false;          // In this step, above the last cut.
@@ -41,10 +42,12 @@ struct StepSummary {
   bool is_left_out = false;       // Every partition is empty and has ended, though overrides may name later steps.
   std::array<char, 4> padding{};  // Frames hold its bytes.
 
-  bool IsIdle() const { return !has_active_partition && !has_ended && !is_left_out; }
+  bool IsIdle() const {
+    return !has_active_partition && min_active_watermark == kMaxWatermark && !has_ended && !is_left_out;
+  }
   int64_t GetWatermark() const {
     if (has_ended || is_left_out) return kMaxWatermark;
-    return has_active_partition ? min_active_watermark : max_watermark;
+    return has_active_partition ? min_active_watermark : std::min(max_watermark, min_active_watermark);
   }
 };
 
@@ -94,6 +97,7 @@ struct PipelineReport {
   // reached every node after node 0 had sent it, so the value holds there too, however long the report waits.
   Duration caught_up_age = Duration::min();
   int64_t delayed_step = kMinWatermark;  // Set on node 0, by StepMerger::AlignCuts.
+  int64_t empty_time_ms = kMinClock;     // Set on node 0, by StepMerger::SetEmptyTimes.
 
   // For timestamp order.
   bool has_buffered_rows = false;
@@ -110,7 +114,7 @@ struct EpochReport {
     kIsUnfinished = 16,  // Some result is still to come.
     kHasLocalRows = 32,  // A pipeline without cuts has a backlog.
     kHasIdlePartition = 64,
-    kHasRowsAtCut = 128,      // A full buffer has rows of an active partition with the last cut's watermark.
+    kHasRowsAtCut = 128,      // An idle partition or a full buffer has rows with the last cut's watermark.
     kIsFiringBoundary = 256,  // See BoundaryTracker::IsFiring.
   };
 
@@ -133,6 +137,8 @@ struct PipelinePlan {
   std::vector<StepSummary> steps;          // From the previous cut's step up to that of `cut`.
   TableClocks clocks;
   int64_t delayed_step = kMinWatermark;  // What follows `cut` is merged with other tables at this step or later.
+  // If the table has a TTL and no clock yet: the wall time at which all its partitions had no unread record.
+  int64_t empty_time_ms = kMinClock;
   ProposedWatermark proposed;
   std::vector<TableWatermarks> tables;
   bool has_buffered_rows = false;

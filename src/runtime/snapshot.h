@@ -42,6 +42,7 @@ struct TableProgress {
   std::map<uint64_t, int64_t> operator_floors;
   std::optional<LegacyClock> legacy_clock = LegacyClock{};  // Empty up to release 0.4.0; see FindLegacyClock.
   bool has_legacy_passes = false;                           // `delayed_step` is that of such a release.
+  int64_t empty_time_ms = kMinClock;                        // See PipelinePlan::empty_time_ms.
 };
 
 struct AppendProgress {

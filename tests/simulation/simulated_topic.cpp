@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "connectors/end_offset_history.h"
 #include "connectors/format_chunk_decoder.h"
 
 namespace lockstep {
@@ -65,7 +66,11 @@ class TopicReader final : public PartitionReader {
         std::ranges::upper_bound(records_, time, {}, &LoggedRecord::readable_time) - records_.begin();
     if (end_offset > offset_) {
       ReadResult result = ReadRecords(std::min(end_offset, offset_ + fetch_record_count_));
-      result.unread_record_count = end_offset - offset_;
+      // As in Kafka, the records of an open transaction count as unread.
+      result.unread_record_count =
+          std::ranges::upper_bound(records_, time, {}, &LoggedRecord::append_time) - records_.begin() - offset_;
+      readable_end_offsets_.RecordEndOffset(end_offset, scheduler_.now() - 1ns);
+      result.min_readable_age = scheduler_.now() - readable_end_offsets_.FindReadableTime(offset_).value();
       if (offset_ < end_offset) response_time_ = scheduler_.now() + latency_;
       return result;
     }
@@ -120,6 +125,7 @@ class TopicReader final : public PartitionReader {
   int64_t fetch_record_count_ = 0;
   Duration response_time_{};  // Reads are pending until then.
   Duration wake_time_{};
+  EndOffsetHistory readable_end_offsets_;
   std::optional<Duration> confirmation_time_;  // Of the previous read.
 };
 

@@ -36,6 +36,11 @@ constexpr std::array<std::string_view, 6> kQueries = {
     "SELECT k, ms, ms FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY arrival) AS row_index FROM united) "
     "WHERE row_index = 1"};
 
+// Its TTL expires nothing, but makes a backlog derive the idleness of its tables.
+constexpr std::string_view kEventTimeDeduplication =
+    "SELECT k, ms, ms FROM (SELECT /*+ STATE_TTL('united' = '1 d') */ *, "
+    "ROW_NUMBER() OVER (PARTITION BY k, ms ORDER BY t) AS row_index FROM united) WHERE row_index = 1";
+
 std::string DrawJobSql(Scheduler& scheduler) {
   const auto format_table = [](const std::string& name, std::string_view columns) {
     return fmt::format("CREATE TABLE {0} ({1}) WITH ('connector' = 'filesystem', 'path' = '{0}', 'format' = 'json');\n",
@@ -45,11 +50,14 @@ std::string DrawJobSql(Scheduler& scheduler) {
   for (int index = 0; index < kTableCount; ++index) sql += format_table(fmt::format("t{}", index), kSourceColumns);
   sql += "CREATE VIEW united AS SELECT * FROM t0 UNION ALL SELECT * FROM t1;\n";
   const uint64_t query_mask = scheduler.DrawInteger(2, (1 << kQueries.size()) - 1);
-  for (size_t index = 0; index < kQueries.size(); ++index) {
-    if ((query_mask >> index) % 2 == 0) continue;
+  const auto add_query = [&](size_t index, std::string_view query) {
     sql += format_table(fmt::format("sink{}", index), "k BIGINT, x BIGINT, y BIGINT");
-    sql += fmt::format("INSERT INTO sink{} {};\n", index, kQueries[index]);
+    sql += fmt::format("INSERT INTO sink{} {};\n", index, query);
+  };
+  for (size_t index = 0; index < kQueries.size(); ++index) {
+    if ((query_mask >> index) % 2 != 0) add_query(index, kQueries[index]);
   }
+  if (query_mask >> (kQueries.size() - 1) != 0) add_query(kQueries.size(), kEventTimeDeduplication);
   return sql;
 }
 

@@ -90,6 +90,7 @@ class TableSequence {
     TableScan::Partition& scan;
     ReferenceClock clock;
     bool is_idle = false;
+    int64_t watermark_limit = kMaxWatermark;         // While it is idle.
     bool is_empty = false;                           // It belongs to a bounded table and has no rows.
     std::map<int64_t, int64_t> accepted_watermarks;  // The greatest kAcceptWatermark, by offset.
 
@@ -151,6 +152,7 @@ class TableSequence {
       Partition& partition = partitions_[GetPartitionIndex(entry.partition_id)];
       if (entry.kind != Kind::kEndPartition) {
         partition.is_idle = entry.kind == Kind::kIdle;
+        partition.watermark_limit = entry.watermark == kMinWatermark ? kMaxWatermark : entry.watermark;
       } else if (partition.is_empty) {
         partition.scan.watermark = kMaxWatermark;
       }
@@ -159,6 +161,7 @@ class TableSequence {
 
     bool has_ended = queue_.empty() && step_ends_.empty();
     int64_t least_active = kMaxWatermark;
+    int64_t least_limit = kMaxWatermark;
     std::optional<int64_t> greatest_idle;
     for (const Partition& partition : partitions_) {
       const int64_t watermark = partition.scan.watermark;
@@ -166,14 +169,16 @@ class TableSequence {
       has_ended = has_ended && table_.HasEnded(partition.scan);
       if (partition.is_idle) {
         greatest_idle = std::max(greatest_idle.value_or(kMinWatermark), watermark);
+        least_limit = std::min(least_limit, partition.watermark_limit);
       } else {
         least_active = std::min(least_active, watermark);
       }
     }
     if (has_ended) return table_.EmitWatermark(kMaxWatermark);
-    const bool is_idle = least_active == kMaxWatermark && greatest_idle;
+    const bool is_all_idle = least_active == kMaxWatermark && greatest_idle;
+    const bool is_idle = is_all_idle && least_limit == kMaxWatermark;
     const bool was_idle = std::exchange(is_idle_, is_idle);
-    if (!is_idle) return table_.EmitWatermark(least_active);
+    if (!is_idle) return table_.EmitWatermark(std::min(is_all_idle ? *greatest_idle : least_active, least_limit));
     if (!was_idle && step >= propagation_step_) idle_activity_ = TableActivity::kIdleForAllOperators;
     if (!was_idle && step >= following_step_) table_.FollowIdleTables();
     table_.EmitWatermark(*greatest_idle, idle_activity_);

@@ -86,7 +86,8 @@ WatermarkOverride DecodeOverride(const LogicalPlan& plan, const nlohmann::json& 
                                       GetInteger(object, "partition", 0, (1 << kPartitionIndexBits) - 1)),
       .position = DecodePosition(object),
   };
-  if (HasWatermark(entry.kind)) entry.watermark = GetInteger(object, "watermark", kMinWatermark, kMaxWatermark);
+  if (HasWatermark(entry.kind) || (entry.kind == Kind::kIdle && object.contains("watermark")))
+    entry.watermark = GetInteger(object, "watermark", kMinWatermark, kMaxWatermark);
   if (HasStep(entry.kind)) entry.step = DecodeStep(object.at("step"));
   if (entry.kind == Kind::kRaiseClock && entry.step == kMinWatermark)
     throw PlanError("'step' is null; expected a tick");
@@ -163,7 +164,8 @@ nlohmann::json EncodeOverride(const LogicalPlan& plan, const WatermarkOverride& 
                            {"partition", GetPartitionIndex(entry.partition_id)},
                            {"offset", GetOffset(entry.position)},
                            {"row", entry.position % kMaxRowsPerRecord}};
-  if (HasWatermark(entry.kind)) object["watermark"] = entry.watermark;
+  if (HasWatermark(entry.kind) || (entry.kind == Kind::kIdle && entry.watermark != kMinWatermark))
+    object["watermark"] = entry.watermark;
   if (HasStep(entry.kind)) object["step"] = EncodeStep(entry.step);
   if (entry.kind == Kind::kPassTable) object["delayed_step"] = EncodeStep(entry.delayed_step);
   if (entry.kind == Kind::kIgnoreTimestamps) object["offset_count"] = entry.offset_count;

@@ -24,6 +24,10 @@ int64_t GetMaxValidTimestamp(const DecodedChunk& chunk) {
   return chunk.arrival.wall_time_ms + GetMaxTimestampLeadMs(chunk.has_producer_timestamps);
 }
 
+int64_t GetWatermarkLimit(const WatermarkOverride& change) {
+  return change.watermark == kMinWatermark ? kMaxWatermark : change.watermark;
+}
+
 int64_t ShiftTimestamp(int64_t timestamp, const PartitionClock& clock) {
   return timestamp == kMinClock ? kMinClock : std::min(timestamp + clock.shift_ms, kMaxClock);
 }
@@ -40,14 +44,20 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
       next_position_(state_.position),
       raised_key_(table.last_cut),
       min_key_(table.last_cut),
-      min_idle_step_(table.GetFirstStep(kMinClock)) {
+      min_idle_step_(table.GetFirstStep(kMinClock)),
+      is_idle_before_first_row_(state_.append->is_idle) {
   const int64_t open_step = table.last_cut.rank;
   if (table.last_cut != kLastOrderKey) min_idle_step_ = std::max(min_idle_step_, open_step + 1);
   // In a bounded table, a cut names a partition only next to one of its rows.
   if (table.is_bounded && table.last_cut.partition_id == partition_id_) after_last_row_ = table.last_cut;
+  int64_t last_idle_step = kMinWatermark;
   for (const WatermarkOverride& entry : replayed_overrides) {
     const bool is_ahead = entry.step > open_step || table.last_cut == kFirstOrderKey;
     if (entry.AppliesAtStepEnd() && is_ahead) step_end_overrides_.push_back(entry);
+    if (entry.kind == Kind::kIdle && !is_ahead && entry.step >= last_idle_step) {
+      last_idle_step = entry.step;
+      watermark_limit_ = GetWatermarkLimit(entry);
+    }
   }
   std::ranges::stable_sort(step_end_overrides_, {}, &WatermarkOverride::step);
   if (!step_end_overrides_.empty() && step_end_overrides_.back().step != kMinWatermark) {
@@ -57,11 +67,15 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
 
 void AppendOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) {
   LOCKSTEP_CHECK(input_state_ == InputState::kOpen, "partition id {} has a chunk after its end", partition_id_);
+  is_caught_up_ = false;
   pending_chunks_.push_back({std::move(chunk), first_row});
   AssignOrderKeys(/*awaits_successors=*/true);
 }
 
-void AppendOrderBuffer::MarkCaughtUp() { AssignOrderKeys(/*awaits_successors=*/false); }
+void AppendOrderBuffer::MarkCaughtUp() {
+  is_caught_up_ = true;
+  AssignOrderKeys(/*awaits_successors=*/false);
+}
 
 void AppendOrderBuffer::MarkFinished() {
   if (input_state_ != InputState::kOpen) return;
@@ -76,8 +90,7 @@ void AppendOrderBuffer::AssignOrderKeys(bool awaits_successors) {
     const size_t first_record = pending.record;
     while (pending.record < chunk.offsets.size() && AdvanceClock(pending, awaits_successors)) ExtendRun(pending);
     // The age of a timestamp does not date a record back, since the nodes' clocks may be ahead of the log's.
-    if (pending.record != first_record)
-      table_.clock_history.RecordClock(std::max(chunk.arrival.readable_time, min_readable_time_), clock_.time);
+    if (pending.record != first_record) table_.clock_history.RecordClock(chunk.arrival.readable_time, clock_.time);
     if (pending.record < chunk.offsets.size()) return;
     next_position_ = std::max(next_position_, chunk.end_position);
     runs_.push_back({.chunk = pending.chunk,
@@ -133,6 +146,9 @@ int64_t AppendOrderBuffer::EstimateArrivalTime(const DecodedChunk& chunk, int64_
   // While other records keep the clock current, those of a slow producer need no override.
   const int64_t producer_time = ShiftTimestamp(producer_clock_.RecordChunk(chunk, timestamp, options), clock_);
   if (producer_time > clock_.time + options.max_append_delay_ms) time = std::max(time, producer_time);
+  // The TTL clock would start at a first timestamp that is no time of sending, and the next one would expire all state.
+  if (table_.empty_time_ms - timestamp > std::max(options.producer_retry_timeout_ms, options.max_append_delay_ms))
+    time = std::max(time, table_.empty_time_ms);
   return std::min(time, arrival.wall_time_ms);
 }
 
@@ -140,7 +156,6 @@ int64_t AppendOrderBuffer::EstimateArrivalTime(const DecodedChunk& chunk, int64_
 // `timestamp` is that of the chunk's first record.
 void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int64_t timestamp) {
   if (timestamp == kMinClock) return;
-  const ChunkArrival& arrival = chunk.arrival;
   const int64_t time = ShiftTimestamp(timestamp, clock_);
   // A node cannot tell its own lost connection from an outage. An append time already shows when the broker was up.
   int64_t readable_time = chunk.has_producer_timestamps ? EstimateArrivalTime(chunk, timestamp) : kMinClock;
@@ -157,8 +172,6 @@ void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int6
   SetClock(table_.GetStartTime(step), offset);
   record_overrides_.push_back(
       {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = MakePosition(offset), .step = step});
-  min_readable_time_ = arrival.time - std::chrono::milliseconds(std::clamp<int64_t>(
-                                          arrival.min_wall_time_ms - readable_time, 0, kMillisPerDay));
 }
 
 // Whether `step` is too early for the next record. A cut is the key of a row, whereas a checkpoint's position follows
@@ -348,12 +361,63 @@ bool AppendOrderBuffer::RaiseClockPast(int64_t clock) {
   return true;
 }
 
+// Idleness starts at the open step, so a backlog or a wait for retries must not let later steps end before it.
+int64_t AppendOrderBuffer::GetIdleDeadline(bool is_silent) const {
+  const int64_t timeout_ms = table_.watermark_options.idle_timeout_ms;
+  if (!table_.derives_idleness || timeout_ms == 0 || (is_silent && IsIdleAfterChanges())) return kMaxClock;
+  return clock_.time + std::min(timeout_ms, kMaxClock - clock_.time);
+}
+
+bool AppendOrderBuffer::IsIdleAfterChanges() const {
+  return step_end_overrides_.empty() ? state_.append->is_idle : step_end_overrides_.back().kind == Kind::kIdle;
+}
+
+// Makes the partition idle in each gap between buffered rows in which a job that never lags would have.
+void AppendOrderBuffer::DeriveIdleness() {
+  const int64_t timeout_ms = std::min(table_.watermark_options.idle_timeout_ms, kMaxClock);
+  int64_t previous_clock = state_.append->clock.time;
+  int64_t previous_watermark = state_.watermark;
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    const Run& run = runs_[index];
+    if (run.HasRows() && run.step > derived_step_) {
+      const bool is_last_step = run.step == after_last_row_.rank && pending_chunks_.empty();
+      if (is_last_step && !is_caught_up_) return;  // Further rows of that step may be unread.
+      derived_step_ = run.step;
+      const bool is_first_idle_row = std::exchange(is_idle_before_first_row_, false);
+      if (is_first_idle_row || (timeout_ms != 0 && previous_clock > kMinClock))
+        DeriveIdlePeriod(
+            index,
+            table_.GetFirstStep(is_first_idle_row ? kMinClock : std::min(previous_clock + timeout_ms, kMaxClock)),
+            previous_watermark);
+    }
+    previous_clock = run.clock.time;
+    previous_watermark = run.watermark;
+  }
+}
+
+// The gap may have been an outage, after which retries have old event times. The limit keeps all rows of the step that
+// ends it from being late, and later rows meet the watermark that they would have met anyway.
+void AppendOrderBuffer::DeriveIdlePeriod(size_t run_index, int64_t first_step, int64_t previous_watermark) {
+  const int64_t idle_step = std::max({first_step, min_idle_step_, table_.last_cut.rank + 1});
+  const int64_t active_step = runs_[run_index].step;
+  if (idle_step >= active_step) return;
+  int64_t min_watermark = kMaxWatermark;
+  for (size_t index = run_index; index < runs_.size() && runs_[index].step <= active_step; ++index) {
+    const Run& run = runs_[index];
+    for (size_t row = run.row_begin; row < run.row_end; ++row)
+      min_watermark = std::min(min_watermark, run.chunk->watermarks->data<int64_t>()[row]);
+  }
+  if (min_watermark <= GetWatermarkAbove(previous_watermark)) return;
+  ScheduleChange(Kind::kIdle, idle_step, min_watermark - 1);
+  ScheduleChange(Kind::kActive, active_step);
+  min_idle_step_ = active_step + 1;
+}
+
 bool AppendOrderBuffer::UpdateActivity(PartitionActivity activity, Duration now) {
   if (input_state_ == InputState::kFinished) return false;
   const size_t change_count = step_end_overrides_.size();
   const int64_t open_step = table_.last_cut.rank;
-  const bool is_idle =
-      step_end_overrides_.empty() ? state_.append->is_idle : step_end_overrides_.back().kind == Kind::kIdle;
+  const bool is_idle = IsIdleAfterChanges();
   if (is_idle && (row_count_ != 0 || activity == PartitionActivity::kAwaitsRecords)) {
     if (step_end_overrides_.empty()) {
       ScheduleActivity(Kind::kActive, open_step, now);
@@ -362,6 +426,7 @@ bool AppendOrderBuffer::UpdateActivity(PartitionActivity activity, Duration now)
       step_end_overrides_.pop_back();
     }
   }
+  if (table_.derives_idleness) DeriveIdleness();
   if (input_state_ == InputState::kEnding) {
     input_state_ = InputState::kFinished;
     if (!table_.is_bounded) {
@@ -376,9 +441,10 @@ bool AppendOrderBuffer::UpdateActivity(PartitionActivity activity, Duration now)
   return step_end_overrides_.size() != change_count;
 }
 
-void AppendOrderBuffer::ScheduleChange(Kind kind, int64_t step) {
-  step_end_overrides_.insert(std::ranges::upper_bound(step_end_overrides_, step, {}, &WatermarkOverride::step),
-                             {.kind = kind, .partition_id = partition_id_, .position = state_.position, .step = step});
+void AppendOrderBuffer::ScheduleChange(Kind kind, int64_t step, int64_t watermark) {
+  step_end_overrides_.insert(
+      std::ranges::upper_bound(step_end_overrides_, step, {}, &WatermarkOverride::step),
+      {.kind = kind, .partition_id = partition_id_, .position = state_.position, .watermark = watermark, .step = step});
 }
 
 // Like a record, the change needs its step to end, and no other table passes this one before that.
@@ -394,7 +460,9 @@ bool AppendOrderBuffer::IsEmpty() const {
 PartitionStep AppendOrderBuffer::GetInitialStep() const {
   const bool is_left_out =
       IsEmpty() && std::ranges::count(step_end_overrides_, Kind::kEndPartition, &WatermarkOverride::kind) == 0;
-  return {.watermark = is_left_out ? kMaxWatermark : state_.watermark, .is_idle = state_.append->is_idle};
+  return {.watermark = is_left_out ? kMaxWatermark : state_.watermark,
+          .is_idle = state_.append->is_idle,
+          .watermark_limit = watermark_limit_};
 }
 
 bool AppendOrderBuffer::ListSteps(int64_t max_step, size_t partition_slot, std::vector<PartitionStep>& steps) const {
@@ -407,6 +475,7 @@ bool AppendOrderBuffer::ListSteps(int64_t max_step, size_t partition_slot, std::
     PartitionStep& step = steps.emplace_back(PartitionStep{change.step, partition_slot});
     if (change.kind != Kind::kEndPartition) {
       step.is_idle = change.kind == Kind::kIdle;
+      step.watermark_limit = GetWatermarkLimit(change);
     } else if (IsEmpty()) {
       step.watermark = kMaxWatermark;
     }
@@ -477,7 +546,9 @@ void AppendOrderBuffer::ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch)
   for (; !step_end_overrides_.empty() && step_end_overrides_.front().step <= cut.rank;
        step_end_overrides_.pop_front()) {
     overrides.push_back(step_end_overrides_.front());
-    if (overrides.back().kind != Kind::kEndPartition) state_.append->is_idle = overrides.back().kind == Kind::kIdle;
+    if (overrides.back().kind == Kind::kEndPartition) continue;
+    state_.append->is_idle = overrides.back().kind == Kind::kIdle;
+    watermark_limit_ = GetWatermarkLimit(overrides.back());
   }
 }
 

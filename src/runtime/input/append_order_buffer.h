@@ -15,6 +15,7 @@ struct PartitionStep {
   int64_t watermark = kMinWatermark;
   std::optional<bool> is_idle;  // Empty if it does not change.
   bool has_rows = false;
+  int64_t watermark_limit = kMaxWatermark;  // With `is_idle`. See WatermarkOverride::Kind::kIdle.
 };
 
 enum class PartitionActivity {
@@ -31,12 +32,19 @@ class AppendOrderBuffer final : public PartitionBuffer {
   // `replayed_overrides` ascend by position. They and `table` must outlive the buffer.
   AppendOrderBuffer(PartitionState state, TableScanState& table, std::span<const WatermarkOverride> replayed_overrides);
 
+  // The partition joins a running job, which has not held the watermark for it so far.
+  void MarkAdded() { is_idle_before_first_row_ = true; }
+
   // Orders the pending records without waiting for successors, because none is readable.
   void MarkCaughtUp();
 
   // No later record takes effect in the tick of `clock` or before. It becomes an override only if one would have.
-  // Like the next method, it returns whether anything has changed.
+  // Like UpdateActivity, it returns whether anything has changed.
   bool RaiseClockPast(int64_t clock);
+
+  // Returns the clock past which steps must wait for this quiet partition to become idle, or else kMaxClock. Unless
+  // `is_silent`, an idle partition may be about to become active.
+  int64_t GetIdleDeadline(bool is_silent) const;
 
   // Makes the transition to active, idle or ended that is due. No report may be outstanding.
   bool UpdateActivity(PartitionActivity activity, Duration now);
@@ -106,7 +114,10 @@ class AppendOrderBuffer final : public PartitionBuffer {
   OrderKey GetKey(const Run& run, size_t row) const;
   size_t FindEnd(const Run& run, const OrderKey& cut) const;
   bool IsEmpty() const;
-  void ScheduleChange(WatermarkOverride::Kind kind, int64_t step);
+  bool IsIdleAfterChanges() const;
+  void DeriveIdleness();
+  void DeriveIdlePeriod(size_t run_index, int64_t first_step, int64_t previous_watermark);
+  void ScheduleChange(WatermarkOverride::Kind kind, int64_t step, int64_t watermark = kMinWatermark);
   void ScheduleActivity(WatermarkOverride::Kind kind, int64_t step, Duration now);
   void ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch);
 
@@ -126,11 +137,14 @@ class AppendOrderBuffer final : public PartitionBuffer {
   PartitionClock clock_;
   int64_t next_position_;
   OrderKey after_last_row_ = kFirstOrderKey;
-  OrderKey raised_key_;  // The restored cut or the last raise. Cuts may reach it even if no record follows.
-  OrderKey min_key_;     // Of the next record.
-  Duration min_readable_time_ = Duration::min();  // Of the records since the last one that became readable late.
+  OrderKey raised_key_;    // The restored cut or the last raise. Cuts may reach it even if no record follows.
+  OrderKey min_key_;       // Of the next record.
   int lag_score_ = 0;      // Rises with each raise of the clock, and falls with each punctual tick.
   int64_t min_idle_step_;  // Above the step of the last kActive, so that their order is unambiguous.
+  int64_t watermark_limit_ = kMaxWatermark;  // Of the last kIdle that is consumed.
+  int64_t derived_step_ = kMinWatermark;     // DeriveIdleness has handled the gaps before the rows up to this step.
+  bool is_idle_before_first_row_;            // Of this attempt.
+  bool is_caught_up_ = false;                // After the last chunk.
 };
 
 }  // namespace lockstep

@@ -61,6 +61,8 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
     const bool has_no_timeout = table.watermark_options.idle_timeout_ms == 0;
     if (table.restarts_idleness || (start.state.append->is_idle && has_no_timeout)) idleness_timer_.InterruptIdleness();
     append_buffer_ = std::make_unique<AppendOrderBuffer>(start.state, table, replayed_overrides_);
+    if (!start.overrides.empty() && start.overrides.front().kind == WatermarkOverride::Kind::kIdle)
+      append_buffer_->MarkAdded();
     buffer_ = append_buffer_.get();
     backlog_detector_.emplace(start.state.position, buffer_->watermark());
     buffer_->SetSessionBoundaries(table.session_boundaries);
@@ -211,8 +213,9 @@ void PartitionInput::AppendChunk(CompletedRead& read) {
   const int64_t end_offset = chunk_end_offset + std::max<int64_t>(unread_record_count, 0);
   if (!first_end_offset_) first_end_offset_ = caught_up_time_ ? -1 : end_offset;
   end_offsets_.RecordEndOffset(end_offset, now);
+  // A reader's own time comes first, because its unread records can include those of open transactions.
   chunk->arrival = {now, table_.GetWallTimeMs(now),
-                    std::min(end_offsets_.FindReadableTime(chunk_end_offset).value(), read.readable_time),
+                    read.readable_time.value_or(end_offsets_.FindReadableTime(chunk_end_offset).value()),
                     !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge,
                     chunk_end_offset <= *first_end_offset_};
   chunk->arrival.min_wall_time_ms = chunk->arrival.wall_time_ms - table_.median_spread_ms;
@@ -312,6 +315,9 @@ bool PartitionInput::RaiseClock() {
       table_.clocks.latest > kMinClock) {
     clock = std::max(clock, table_.clocks.latest - table_.watermark_options.tick_interval_ms);
   }
+  // An open transaction or a rejected write prevents idleness, so the steps would wait for good.
+  if (!WasAtOpenTransaction() && !idleness_timer_.IsUnwritable())
+    clock = std::min(clock, append_buffer_->GetIdleDeadline(WasIdleAtLastRead()));
   // A bounded partition that has just had data may have ended with it.
   const bool awaits_records = !table_.is_bounded || last_status_ == ReadStatus::kCaughtUp;
   return clock != TableClocks::kNoClock && awaits_records && append_buffer_->RaiseClockPast(clock);

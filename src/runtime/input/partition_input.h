@@ -85,8 +85,8 @@ class PartitionInput {
     std::optional<Duration> caught_up_time;
     bool is_at_readable_end = false;
     ReadStatus status = ReadStatus::kPending;
-    Duration unreadable_time{};                // See ReadResult::readable_age.
-    Duration readable_time = Duration::max();  // See ReadResult::min_readable_age.
+    Duration unreadable_time{};             // See ReadResult::readable_age.
+    std::optional<Duration> readable_time;  // See ReadResult::min_readable_age.
   };
 
   // Every active partition had proposed `watermark` at `time`.

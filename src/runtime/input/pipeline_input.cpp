@@ -5,6 +5,7 @@
 #include "runtime/input/partition_start.h"
 #include "runtime/input/pass_tracker.h"
 #include "runtime/input/step_report.h"
+#include "runtime/input/ttl_dependence.h"
 #include "runtime/input/watermark_sampler.h"
 
 namespace lockstep {
@@ -101,6 +102,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   if (!can_be_idle || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
   table.clock_rule = {table.watermark_options.order != ScanOrder::kInherited, table.watermark_options.tick_interval_ms,
                       ChooseLegacyClock(restored_partitions, replayed_overrides, table_index)};
+  table.derives_idleness = is_append_order_ && table.makes_timing_decisions && !table.is_bounded &&
+                           FindTtlDependence(graph.plan().logical_plan, table_index) == TtlDependence::kWatermark;
   table.is_timestamp_order = is_timestamp_order_;
   table.index_in_pipeline = tables_.size() - 1;
   table.has_independent_watermarks = table.watermark_options.idle_timeout_ms == 0 && partitions.size() > 1;
@@ -119,6 +122,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   if (const TableProgress* progress =
           is_append_order_ ? FindTableProgress(restored_partitions, table_index) : nullptr) {
     last_cut_ = table.last_cut = progress->cut;
+    table.empty_time_ms = progress->empty_time_ms;
     table.restarts_idleness = progress->is_idle && !(progress->propagates_idleness && progress->follows_idle_tables) &&
                               table.makes_timing_decisions &&
                               graph.plan().options.skippable_tables.contains(table_index);
@@ -361,9 +365,10 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
         table.effective = std::min(table.effective, entry.frontier.rank);
         table.proposed = std::min(table.proposed, entry.input->GetProposedWatermark());
       }
-      if (entry.row_count != 0 && entry.head.rank == last_cut_.rank && IsBufferFull())
-        report.flags |= EpochReport::kHasRowsAtCut;
     }
+    if (entry.row_count != 0 && entry.head.rank == last_cut_.rank &&
+        (entry.input->WasIdleAtLastRead() || IsBufferFull()))
+      report.flags |= EpochReport::kHasRowsAtCut;
   }
 }
 
@@ -414,6 +419,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, const std::optional<Stor
   if (plan.consumes_input) {
     tables_.front().clocks = pipeline.clocks;
     tables_.front().clocks_time = now;
+    tables_.front().empty_time_ms = std::max(tables_.front().empty_time_ms, pipeline.empty_time_ms);
     if (is_timestamp_order_) {
       tables_.front().clock_history.RecordClock(now, pipeline.max_clock);
       tables_.front().clock_history.DiscardClocksBefore(now - 2 * kMaxCaughtUpAge);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/input/partition_start.h"
+#include "runtime/input/ttl_dependence.h"
 #include "types/calendar.h"
 
 namespace lockstep {
@@ -91,6 +92,7 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   tick_interval_ms_ = source.GetWatermarkOptions().tick_interval_ms;
   Table& table = tables_[table_index] = {table_index, step.pipeline_index, source_index};
+  table.has_ttl = FindTtlDependence(graph.plan().logical_plan, table_index) != TtlDependence::kNone;
   pass_tracker_.AddTable(graph.plan(), step.pipeline_index, source);
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   table.progress.legacy_clock = ChooseLegacyClock(restored_partitions, replayed_overrides, table_index);
@@ -146,6 +148,19 @@ void StepMerger::AlignCuts(EpochReport& report, Duration plan_time, Duration now
     pipeline.delayed_step =
         std::max(progress.delayed_step,
                  pass_tracker_.FindDelayedStep(table.pipeline_index, progress.cut, own_cut, progress.is_idle));
+  }
+}
+
+void StepMerger::SetEmptyTimes(EpochReport& report, Duration plan_age, const StoreTimeGetter& get_store_time) const {
+  for (const auto& [table_index, table] : tables_) {
+    PipelineReport& pipeline = report.pipelines[table.pipeline_index];
+    const bool is_confirmed = pipeline.caught_up_age != Duration::min() && pipeline.caught_up_age != Duration::max();
+    if (!table.has_ttl || !is_confirmed || pipeline.clocks.latest >= kMinClock / 2) continue;
+    // The time can advance the TTL clock of other tables' state, so the earliest clock decides.
+    int64_t wall_time_ms = report.ComputeMedianWallTimeMs() - report.ComputeMedianSpreadMs();
+    if (const std::optional<StoreTime> store_time = get_store_time())
+      wall_time_ms = std::min(wall_time_ms, store_time->max_ms);
+    pipeline.empty_time_ms = wall_time_ms - (plan_age + pipeline.caught_up_age) / std::chrono::milliseconds(1);
   }
 }
 
@@ -214,6 +229,7 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
     LOCKSTEP_CHECK(pipeline.cut >= progress.cut, "the cut of table {} returns from step {} to {}", table_index,
                    progress.cut.rank, pipeline.cut.rank);
     progress.cut = pipeline.cut;
+    progress.empty_time_ms = std::max(progress.empty_time_ms, pipeline.empty_time_ms);
     progress.delayed_step = std::max(progress.delayed_step, pipeline.delayed_step);
     for (auto& passes = table.replayed_passes; !passes.empty() && GetFirstKey(passes.front()) <= progress.cut;
          passes.pop_front()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "common/store_time.h"
 #include "runtime/execution/dataflow_graph.h"
 #include "runtime/input/partition_buffer.h"
 #include "runtime/input/pass_tracker.h"
@@ -23,6 +24,9 @@ class StepMerger {
   // the quiet tables that hold it. See PassTracker::RecordReport for the times.
   void AlignCuts(EpochReport& report, Duration plan_time, Duration now);
 
+  // Likewise: sets PipelineReport::empty_time_ms. `plan_age` is the time since the last plan.
+  void SetEmptyTimes(EpochReport& report, Duration plan_age, const StoreTimeGetter& get_store_time) const;
+
   // Gives the slices in `epochs` their step numbers and watermarks, and copies them to the table's other SourceSteps.
   // Sets the `watermarks` after the epoch. Both are by the index of the SourceStep.
   void ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epochs, std::vector<int64_t>& watermarks);
@@ -37,6 +41,7 @@ class StepMerger {
     int source_index = 0;  // Of the SourceStep that reads it.
     TableProgress progress;
     TableClockRule clock_rule;
+    bool has_ttl = false;
     std::deque<WatermarkOverride> replayed_passes;
     int64_t propagation_step = kMaxWatermark;  // See WatermarkOverride::Kind::kPropagateIdleness.
     int64_t following_step = kMaxWatermark;    // See WatermarkOverride::Kind::kFollowIdleTables.

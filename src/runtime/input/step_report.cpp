@@ -20,8 +20,9 @@ std::vector<StepSummary> SummarizeSteps(std::span<const AppendOrderBuffer* const
     const bool is_idle = watermark == kMaxWatermark || change.is_idle.value_or(*partition.is_idle);
     active_count += static_cast<int>(*partition.is_idle) - static_cast<int>(is_idle);
     if (watermark == kMaxWatermark && partition.watermark != kMaxWatermark) ++left_out_count;
-    partition = {.watermark = watermark, .is_idle = is_idle};
-    active_watermarks.SetWatermark(slot, is_idle ? kMaxWatermark : watermark);
+    const int64_t limit = change.is_idle ? change.watermark_limit : partition.watermark_limit;
+    partition = {.watermark = watermark, .is_idle = is_idle, .watermark_limit = limit};
+    active_watermarks.SetWatermark(slot, is_idle && watermark != kMaxWatermark ? limit : watermark);
     if (watermark != kMaxWatermark) max_watermark = std::max(max_watermark, watermark);
   };
   const auto summarize = [&](int64_t step, bool has_rows) {

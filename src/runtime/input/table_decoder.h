@@ -23,14 +23,13 @@ struct RecordSegment {
 struct ChunkArrival {
   Duration time{};
   int64_t wall_time_ms = 0;                // By the nodes' median clock.
-  Duration readable_time{};                // By then, all its records were in the log.
+  Duration readable_time{};                // By then, all its records were readable.
   bool is_backlog = false;                 // The partition has not been caught up recently.
   bool precedes_first_read = false;        // Its records were in the log when this attempt first read the partition.
   Duration read_delay{};                   // This node saw that its first record may have been unreadable for so long.
   Duration read_delay_age{};               // That delay ended so long before `time`.
   std::optional<Duration> caught_up_time;  // None of its records was readable then.
-  // By the lower of two middle clocks, of which one may be wrong. Only this time may advance a table's clock or date a
-  // record back.
+  // By the lower of two middle clocks, of which one may be wrong. Only this time may advance a table's clock.
   int64_t min_wall_time_ms = 0;
 };
 

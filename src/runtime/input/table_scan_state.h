@@ -38,6 +38,9 @@ struct TableScanState {
 
   // Only in append order.
   TableClockRule clock_rule;
+  int64_t empty_time_ms = kMinClock;  // The greatest PipelinePlan::empty_time_ms, also of earlier attempts.
+  // A backlog must not hold the watermark where a live job would not, because a TTL depends on it.
+  bool derives_idleness = false;
   bool has_reported_ambiguous_backlog = false;
   // The table was already idle when it gained an operator that skips it, or under release 0.4.0. Only the start of an
   // idle period can record kPropagateIdleness and kFollowIdleTables, so its partitions become active for one step.

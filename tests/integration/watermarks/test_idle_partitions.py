@@ -1,5 +1,6 @@
 """What counts towards a Kafka partition's idle timeout, and how long a quiet partition holds the output."""
 
+import json
 import os
 import signal
 import threading
@@ -12,6 +13,7 @@ from idle_partition_jobs import ORDERS, produce_events
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import create_topic, get_table_options
+from ttl_clock_jobs import format_deduplication, read_numbers, write_campaigns, write_ttl_job
 
 pytestmark = pytest.mark.xdist_group("idle_partitions")
 SHORT_TIMEOUT = {"scan.watermark.idle-timeout": "500 ms"}
@@ -107,4 +109,19 @@ def test_overlapping_transactions_do_not_hold_readable_records(kafka, driver, tm
         job.wait_for_committed_events(4)
         job.stop()
     driver.produce(topic, [], transactions[1], "commit")
+    verify_job(tmp_path)
+
+
+def test_rows_at_the_greatest_watermark_take_effect_once_all_partitions_are_idle(kafka, driver, tmp_path):
+    """In watermark order, the idle partition 0 precedes them at that watermark."""
+    topic = create_topic(driver, 2)
+    write_campaigns(tmp_path, [0])
+    options = get_table_options(kafka, topic) | SHORT_TIMEOUT | {"scan.order": "watermark"}
+    write_ttl_job(tmp_path, {"events": options}, {"first_rows": format_deduplication("events")})
+    driver.produce(
+        topic, [Message(json.dumps({"id": id_, "number": id_, "ms": 1000}), min(id_, 1)) for id_ in range(4)]
+    )
+    with ObservedJob(tmp_path) as job:
+        job.wait_until(lambda: read_numbers(tmp_path, "first_rows") == [0, 1, 2, 3], "all rows")
+        job.stop()
     verify_job(tmp_path)

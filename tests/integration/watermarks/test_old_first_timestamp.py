@@ -8,13 +8,10 @@ from event_jobs import ObservedJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options
 from known_bugs import mark_known_bug
-from ttl_clock_jobs import COLUMNS, JOIN, MINUTE_MS, read_numbers, write_campaigns, write_ttl_job
+from ttl_clock_jobs import COLUMNS, JOIN, MINUTE_MS, read_numbers, run_until_input, write_campaigns, write_ttl_job
 
 
-@pytest.mark.parametrize(
-    "ages_minutes",
-    [pytest.param((120, 0, 0), id="first", marks=mark_known_bug(653)), pytest.param((0, 120, 0), id="second")],
-)
+@pytest.mark.parametrize("ages_minutes", [(120, 0, 0), (0, 120, 0)], ids=["first", "second"])
 def test_an_old_timestamp_expires_no_row_of_a_file(ages_minutes, kafka, driver, tmp_path):
     """The TTL is 1 h, and the job has been caught up with the empty topic before the first record."""
     topic = create_topic(driver)
@@ -30,3 +27,19 @@ def test_an_old_timestamp_expires_no_row_of_a_file(ages_minutes, kafka, driver, 
         job.wait_for_checkpoints(2)
         job.stop()
     assert read_numbers(tmp_path, "joined") == [0, 1, 2]
+
+
+@mark_known_bug(653)
+def test_a_resumed_job_remembers_that_the_topic_was_empty(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    write_campaigns(tmp_path, [0])
+    write_ttl_job(tmp_path, {"events": get_table_options(kafka, topic)}, {"joined": JOIN}, COLUMNS)
+    with ObservedJob(tmp_path) as job:
+        job.wait_for_input(1)  # The file passes the topic only once that is confirmed to be empty.
+        job.wait_for_checkpoints(2)
+        job.stop()
+    for number, age_minutes in enumerate([120, 0]):
+        timestamp = round(time.time() * 1000) - age_minutes * MINUTE_MS
+        driver.produce(topic, [Message(json.dumps({"id": 0, "number": number, "ms": 0}), timestamp=timestamp)])
+    run_until_input(tmp_path, 3)
+    assert read_numbers(tmp_path, "joined") == [0, 1]

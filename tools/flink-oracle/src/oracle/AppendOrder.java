@@ -60,6 +60,7 @@ final class AppendOrder {
         Step lastStep = events.isEmpty() ? Step.BEFORE_FIRST : stepEnds.lastKey();
         stepEnds.headMap(lastStep).forEach((step, changes) -> addEvent(step, STEP_END, 1, () -> {
             changes.forEach(Runnable::run);
+            updateFollowedWatermarks();
             emitPeriodicWatermark();
         }));
         addEvent(lastStep, STEP_END, 1, () -> output.emitWatermark(Watermark.MAX_WATERMARK));
@@ -74,6 +75,20 @@ final class AppendOrder {
             }
         }
         return events;
+    }
+
+    private static void applyActivity(WatermarkOverride entry, ReplayingStrategy.SplitState state) {
+        boolean hasLimit = entry.kind().equals("idle") && entry.fields().has("watermark");
+        state.isIdle = entry.kind().equals("idle") && !hasLimit;
+        state.watermarkLimit = hasLimit ? entry.watermark() : Long.MAX_VALUE;
+    }
+
+    /** A split with a limit follows the watermark that the table would have if it were idle. */
+    private void updateFollowedWatermarks() {
+        long greatestWatermark = splitStates.stream().mapToLong(state -> state.watermark).max().orElse(Long.MIN_VALUE);
+        long watermark = splitStates.stream().filter(state -> !state.isIdle && state.watermarkLimit == Long.MAX_VALUE)
+                .mapToLong(state -> state.watermark).min().orElse(greatestWatermark);
+        splitStates.forEach(state -> state.followedWatermark = Math.min(watermark, state.watermarkLimit));
     }
 
     private void runIfTableIsIdle(Runnable action) {
@@ -92,7 +107,7 @@ final class AppendOrder {
             if (entry.kind().equals("idle") || entry.kind().equals("active")) {
                 hasIdlePartition = true;
                 stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>())
-                        .add(() -> partition.state().isIdle = entry.kind().equals("idle"));
+                        .add(() -> applyActivity(entry, partition.state()));
             } else if (entry.kind().equals("end_partition")) {
                 List<Runnable> changes = stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>());
                 if (partition.rows().isEmpty()) {
@@ -153,7 +168,9 @@ final class AppendOrder {
             }
             stepEnds.putIfAbsent(step, new ArrayList<>());
             boolean movesTtlClock = tick < legacyEndTick || column >= 0 && clock >= -MAX_CLOCK / 2;
+            long watermarkAfterRow = watermark;
             addEvent(step, partition.split().index(), offset, () -> {
+                partition.state().watermark = watermarkAfterRow;
                 if (movesTtlClock) {
                     schedule.tickClocks.recordTick(tick * settings.tickIntervalMillis);
                 }

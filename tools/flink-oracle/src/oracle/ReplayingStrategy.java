@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.eventtime.TimestampAssigner;
 import org.apache.flink.api.common.eventtime.TimestampAssignerSupplier;
+import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.common.eventtime.WatermarkGenerator;
 import org.apache.flink.api.common.eventtime.WatermarkGeneratorSupplier;
 import org.apache.flink.api.common.eventtime.WatermarkOutput;
@@ -16,6 +17,11 @@ record ReplayingStrategy(WatermarkStrategy<RowData> strategy) implements Waterma
     static final class SplitState {
         boolean isEmittingOutlier;
         boolean isIdle;
+        /** Of the split's own rows. */
+        long watermark = Long.MIN_VALUE;
+        /** That of an idle override. Flink has no such limit, so the split stays active and emits followedWatermark. */
+        long watermarkLimit = Long.MAX_VALUE;
+        long followedWatermark = Long.MIN_VALUE;
     }
 
     /** Those of the generators that this thread has created: the main output's, then one for each split in turn. */
@@ -42,6 +48,9 @@ record ReplayingStrategy(WatermarkStrategy<RowData> strategy) implements Waterma
             @Override
             public void onPeriodicEmit(WatermarkOutput output) {
                 generator.onPeriodicEmit(output);
+                if (state.watermarkLimit != Long.MAX_VALUE) {
+                    output.emitWatermark(new Watermark(state.followedWatermark));
+                }
                 if (state.isIdle) {
                     output.markIdle();
                 } else {
