@@ -9,6 +9,6 @@ Found by the Flink fuzzer (`--updates`, seed 84001687), and traced by the tester
 **Fix.** `MovesIntoOperator` decides by the operator below the projections. Two first attempts changed recorded plans needlessly: grouping sets are a union only in Lockstep, and `p < q` is as good as FALSE under AND and OR.
 Further probes showed that a key of only some grouping sets and a conjunct over both sides of a join are not moved, and that a filter between the comparison and the aliases counts as one below them.
 
-**Limits.** A job of 0.4.0 keeps its stored filter until the query is edited. An earlier job's query counts as changed; without the comparison it finds its state. The model decides for all comparisons of a condition together.
+**Limits.** A stored plan of 0.4.0 with the earlier filter [counts as refused](bug-543-ttl-hint-of-nested-join.md), and an earlier job's query as changed. Without the comparison, both find their state. The model decides for all comparisons of a condition together.
 
 **Test.** The cases `union_self_comparison_null` and `alias_self_comparisons`.

@@ -9,7 +9,7 @@ Found by the Flink fuzzer (seed 1799559306315). It needs a source value that is 
 **Fix.** A grid of 12 casts, 3 unions and 13 positions ran on Flink. It showed the same for the arguments and keys of an aggregate, the select list of a ROW_NUMBER, and a join's keys. These now move below the union too, but only if
 a branch omits a cast, so that other plans stay as they are. All 468 queries give Flink's rows. The moves of computed values are now in `projection_pushdown.cpp`.
 
-**Cost.** Such a query gets another plan. A job of 0.4.0 keeps its stored one, with the earlier rows, until the query is edited. For an earlier job the query counts as changed.
+**Cost.** Such a query gets another plan. A stored plan of 0.4.0 [counts as refused](bug-543-ttl-hint-of-nested-join.md), and an earlier job's query as changed. For a filter, `TRY_CAST` gives the earlier plan, and so keeps the state.
 
 **Still open.** A filter keeps the implicit cast of a function such as ARRAY_CONTAINS. Omitting it gives Flink's rows, but changes a recorded plan of 0.3.0, and so needs an upgrade step. `implicit_cast_above_union` is an expected failure.
 

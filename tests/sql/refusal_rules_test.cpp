@@ -1,3 +1,5 @@
+#include "sql/refusals/refusal_rules.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -133,6 +135,25 @@ TEST(RefusalRules, RemovableConditionOnWindowBound) {
       {"SELECT LISTAGG(tag) FROM hopped WHERE HOUR(window_start) = 9 OR qty > 1" + grouping,
        "SELECT COUNT(*) FROM hopped WHERE qty > 1 OR (qty > 1 AND window_end > ts)" + grouping,
        "SELECT LISTAGG(tag) FROM hopped WHERE qty > 1 OR (qty > 1 AND window_end > ts) ^" + grouping.substr(1)});
+}
+
+// The first text of a pair gives the plan that an earlier release has stored for the second.
+TEST(RefusalRules, StoredPlanWithACorrectedExpression) {
+  const auto is_refused = [](const std::string& query, std::string_view stored_text, std::string_view text) {
+    const auto compile = [&](std::string_view part) {
+      return CompileJob(FormatJob(fmt::format(fmt::runtime(query), part))).queries.at(0);
+    };
+    return !FindReplacedOperators(compile(stored_text), compile(text)).empty();
+  };
+  const std::string aliases = "SELECT p FROM (SELECT qty AS p, qty AS q FROM bids WHERE id > 0) WHERE {}";
+  EXPECT_TRUE(is_refused(aliases, "TRUE", "p = q"));
+  EXPECT_FALSE(is_refused(aliases, "p = q", "p = q"));
+  EXPECT_FALSE(is_refused(aliases, "p > 1", "1 < p"));
+  const std::string united =
+      "CREATE TABLE codes (tag VARCHAR(3)); CREATE TABLE results AS "
+      "SELECT tag FROM (SELECT tag FROM bids UNION ALL SELECT tag FROM codes) WHERE {}(tag AS VARCHAR(3)) = 'abc'";
+  EXPECT_TRUE(is_refused(united, "TRY_CAST", "CAST"));
+  EXPECT_FALSE(is_refused(united, "CAST", "CAST"));
 }
 
 TEST(RefusalRules, CandidateBeyondDecimalPrecision) {

@@ -56,7 +56,8 @@ Refusals FindUncertainStoredColumns(const Relation& query, const Relation& prune
 // rule reads the operators instead, since they show which rows form the sessions.
 Refusals FindConfusableSessions(const LogicalNodePtr& root);
 
-// A stored plan with other operators than its text compiles to now. The planner changes those only to correct rows.
+// A stored plan that differs from what its text compiles to now, in a part that the planner has changed only to correct
+// rows: an operator, a TTL, the comparison of two aliases, or a cast to a length beside a union.
 Refusals FindReplacedOperators(const Query& stored_query, const Query& compiled_query);
 
 }  // namespace lockstep

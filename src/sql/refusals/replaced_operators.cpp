@@ -1,3 +1,5 @@
+#include "plan/fingerprint.h"
+#include "plan/node_kinds.h"
 #include "plan/state_ttl.h"
 #include "plan/updating_results.h"
 #include "sql/refusals/refusal_rules.h"
@@ -17,12 +19,40 @@ bool HaveEqualOperators(const LogicalNodePtr& left_root, const LogicalNodePtr& r
          std::ranges::equal(left.inputs, right.inputs, HaveEqualOperators);
 }
 
+// Whether `value` has a cast to a length, which `has_union` lets Flink omit, or the test that replaces `x = x`.
+bool HasCorrectedCall(const ExpressionPtr& value, bool has_union) {
+  const Expressions& operands = value->arguments;
+  const auto is_null = [](const ExpressionPtr& operand) { return IsLiteral(*operand) && operand->literal.IsNull(); };
+  return (has_union && value->function_name == "LEFT") ||
+         (value->function_name == "OR" && std::ranges::any_of(operands, is_null)) ||
+         std::ranges::any_of(operands,
+                             [&](const ExpressionPtr& operand) { return HasCorrectedCall(operand, has_union); });
+}
+
+bool ContainsUnion(const LogicalNodePtr& node) {
+  return HasOperation<UnionNode>(*node) || std::ranges::any_of(node->inputs, ContainsUnion);
+}
+
+bool ContainsCorrectedCall(const LogicalNode& node, bool has_union) {
+  return std::ranges::any_of(ListNodeExpressions(node),
+                             [&](const auto& value) { return HasCorrectedCall(value, has_union); }) ||
+         std::ranges::any_of(node.inputs, [&](const auto& input) { return ContainsCorrectedCall(*input, has_union); });
+}
+
 }  // namespace
 
 Refusals FindReplacedOperators(const Query& stored_query, const Query& compiled_query) {
-  if (HaveEqualOperators(stored_query.unfiltered_root, compiled_query.unfiltered_root)) return {};
+  const LogicalNodePtr& stored = stored_query.unfiltered_root;
+  const LogicalNodePtr& compiled = compiled_query.unfiltered_root;
+  const bool has_union = ContainsUnion(compiled);
+  const bool has_corrected_call =
+      ContainsCorrectedCall(*stored, has_union) || ContainsCorrectedCall(*compiled, has_union);
+  if (HaveEqualOperators(stored, compiled) &&
+      (!has_corrected_call || ComputeFingerprint(*stored) == ComputeFingerprint(*compiled)))
+    return {};
   return {{compiled_query.location,
-           "the stored plan of this query lacks a TTL or has another operator than Flink, which changes its rows; to "
+           "the stored plan of this query differs from Flink's in a TTL, an operator, a comparison or a cast, which "
+           "can change its rows; to "
            "plan it again, change its text in any way other than spaces and comments"}};
 }
 

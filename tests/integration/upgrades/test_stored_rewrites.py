@@ -11,7 +11,8 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from lockstep_command import BINARY, PROJECT_ROOT, run_lockstep
+from lockstep_command import BINARY, PROJECT_ROOT, REFUSED_STATUS, read_committed_rows, run_lockstep
+from recorded_cases import read_expected_rows
 from recorded_upgrades import get_archive_path
 
 ARCHIVE_PATH = get_archive_path("0.4.0", "rewrites")
@@ -47,11 +48,22 @@ def extract_case(path, directory):
 
 
 @pytest.mark.parametrize("path", REWRITES)
-def test_a_stored_query_is_reported(path, tmp_path):
+def test_a_stored_query_is_refused(path, tmp_path):
     extract_case(path, tmp_path)
-    result = subprocess.run([BINARY, "run", "job.sql", "--dry-run"], cwd=tmp_path, capture_output=True, text=True)
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
     # A query that gains its first TTL counts as edited.
-    assert "is replaced" in result.stdout if "ttl_hint" in path else "stored query of 'results'" in result.stderr
+    assert ("has changed" if "ttl_hint" in path else "cannot continue as it is") in error
+
+
+def test_stored_sessions_can_keep_their_plan_or_get_the_rows_of_flink(tmp_path):
+    path = "cases/session_null_test_on_bound"
+    extract_case(path, tmp_path)
+    sql = (tmp_path / "job.sql").read_text()
+    (tmp_path / "job.sql").write_text(f"SET 'lockstep.upgrade.keep-refused-queries' = 'true';\n{sql}")
+    assert "No query with saved state would change" in run_lockstep(tmp_path, "run", "job.sql", "--dry-run").stdout
+    (tmp_path / "job.sql").write_text(sql.replace("WHERE window_end IS NOT NULL", ""))
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--open-windows", "discard")
+    assert read_committed_rows(tmp_path / "output") == read_expected_rows(PROJECT_ROOT / "tests" / path)
 
 
 @pytest.mark.parametrize("path", [path for path, rewrite in REWRITES.items() if rewrite])
