@@ -12,7 +12,8 @@ Found by the tester of the open reports, and by the Flink fuzzer.
 
 The fuzzer now also draws a window table function below any operator, a GROUP BY without a count, a join with an unused input, an unused ROW_NUMBER, and up to three operators below each input of a join with a TTL.
 
-It still avoids a TTL over a table that is read twice: Flink repeated one order in 11 of 12 runs, which 8 runs cannot tell from a fault. An order that Flink repeats but leaves open also still shows as a difference.
+With `--regular-joins` it avoids a TTL or an interval join in a query that reads a table twice: Flink can repeat one order in 11 of 12 runs, which 8 runs cannot tell from a fault
+(seeds 1799560994062 and 1799560994146 before that rule). An order that Flink repeats but leaves open also still shows as a difference.
 Seed 1799559547090 of `--idle-tables` is one, by its shrunk input: sessions of two keys fire at one time into an interval join, and the first sets the shared `expiration`.
 
 **Cost.** A difference takes up to nine runs of Flink, also while it is shrunk.

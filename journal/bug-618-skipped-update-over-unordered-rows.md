@@ -12,3 +12,14 @@ final row is valid are right.
 them takes a chain or a serial subtree, whose state has another layout, so a failed job could no longer turn the setting on. A regular join has no order at all.
 
 **Test.** `test_a_skipped_change_over_derived_rows_leaves_the_last_valid_row[deduplication_by_arrival]` in `tests/integration/updates/test_stale_rows.py`, an expected failure.
+
+## Options that were considered later
+
+None was built.
+
+| Option | Why not |
+|---|---|
+| Order the input of a query that starts with the setting | It misses the usual case, a failed job that turns the setting on, and a regular join. The layout would also depend on the query's history, so an edit could fail to find its state. |
+| Order the input whenever an expression can fail | Every ratio over a join would run in one instance, with or without the setting. |
+| Fail instead of skipping over such an input | A sum that is 0 only for a moment would fail jobs whose final rows are right today. |
+| Delete the key, or publish NULL | That is a function of the final aggregate, and so needs no order. But no updating sink deletes rows, and it changes what bug 523 has promised. It is the most promising one. |

@@ -5,7 +5,7 @@ from random import Random
 
 from .chain_jobs import VERSIONS, ChainBuilder, generate_partition, generate_table
 from .idle_jobs import TABLE_NAMES, TICK_MS
-from .job import Job, Table
+from .job import Job, Query, Table
 
 TTL_ABOVE_REGULAR_JOIN = "regular join with a TTL above another"
 DIMENSION = "dimension"
@@ -78,12 +78,15 @@ class RegularJoinBuilder(ChainBuilder):
 def generate_regular_join_job(seed: int, uses_append_order: bool, is_for_flink: bool) -> Job:
     random = Random(seed)
     key_count = random.choice((3, 8, 20))
-    queries = []
-    for index in range(3):
-        builder = RegularJoinBuilder(random, f"sink{index}", key_count, is_for_flink)
+    queries: list[Query] = []
+    while len(queries) < 3:
+        builder = RegularJoinBuilder(random, f"sink{len(queries)}", key_count, is_for_flink)
         stream = builder.add_regular_join(builder.add_join_input())
         if random.random() < 0.25:
             builder.add_regular_join(builder.add_view(f"SELECT * FROM {stream} WHERE MOD(n, 11) = 0"))
+        # Flink does not order the copies of a late row that reaches an interval join over two paths.
+        if {"repeated table", "interval join"} <= builder.operators:
+            continue
         queries.append(builder.create_query(frozenset(builder.table_names), frozenset(builder.operators)))
     start = datetime(2025, 1, 1)
     tables = [generate_table(random, name, uses_append_order, start, key_count) for name in (*TABLE_NAMES, VERSIONS)]
