@@ -31,7 +31,7 @@ records, and `verify --from` still replays such a query from its start unless th
 ## Outliers long before the start
 
 The search missed an older record whose event time is far ahead of those that follow it. Kafka indexes only its own timestamps, so nothing short of reading every retained record before the start finds one.
-A cutover now does that once the first search has passed, so a start that is simply too late is still refused at once. It reads forward, since retention deletes the oldest segments meanwhile, and skips
+The first fix made a cutover do that once the first search has passed, so a start that is simply too late is still refused at once. It reads forward, since retention deletes the oldest segments meanwhile, and skips
 undecodable records, which an old schema leaves and which belong to no window.
 
 | Option | Verdict |
@@ -40,9 +40,9 @@ undecodable records, which an old schema leaves and which belong to no window.
 | Read everything for an edit too | Not built. A live edit repeats its checks while the job is held, and ends after 45 s, so no query could be added over a large topic. It reads 2^22 more offsets. |
 | Refuse an edit beyond that | Not built: adding a query to a job that started at `latest-offset` is ordinary. |
 
-**Cost.** The admission of a cutover reads and decodes the retained topic before its start, on up to 8 threads; `scan.history.trust-start` omits that. An edit over a late table can hold its job for 4 million more records.
+**Replaced.** Reading the whole topic caused bugs 705 to 708. [One search with a deadline](bug-705-old-records-time-out-edit.md) now serves cutovers and edits.
 
-**Still open.** An edit misses an outlier that is more than 4 million offsets before a late start, or before the start of a partition of which the job has read 1,024 rows. No search finds an expired one.
+**Still open.** Both miss an outlier that is more than 4 million offsets, or 5 s of reading, before a late start. An edit also misses one before the start of a partition of which the job has read 1,024 rows. No search finds an expired one.
 
 **Tests.** `test_a_cutover_finds_an_old_record_with_a_future_event_time`, `test_the_search_for_outliers_passes_old_malformed_records`, and `test_an_added_query_follows_an_outlier_long_before_a_late_start`.
-`test_an_added_query_follows_an_outlier_before_the_start_of_a_busy_table` is expected to fail.
+`test_an_added_query_follows_an_outlier_before_the_start_of_a_busy_table` and one case of `test_old_records_cannot_block_the_search_for_outliers` are expected to fail.

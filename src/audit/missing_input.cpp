@@ -44,8 +44,8 @@ std::map<int, std::string> FindMissingInput(ObjectStore& store, const StoredJob&
         min_time = std::max(min_time, FindMinEventTimesByWindowStart(root, *min_window_start).at(index));
       const auto [omission, is_new] = omissions.try_emplace({index, min_time});
       if (is_new)
-        omission->second =
-            DescribeOmittedInput(FindOmittedInput(*table, source, inputs.at(index).partitions, min_time));
+        omission->second = DescribeOmittedInput(FindOmittedInput(*table, source, inputs.at(index).partitions, min_time,
+                                                                 FindMaxRequiredEventTime(plan, *table)));
       if (!omission->second.empty()) reasons.emplace(query_index, omission->second);
     }
   }

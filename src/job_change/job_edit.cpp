@@ -41,13 +41,13 @@ JobEdit ApplyPlan(ObjectStore& store, const proto::JobRecord& record, proto::Man
                   PhysicalPlan plan, bool assumes_clean_stop) {
   const AuditReader read_audit = [&](const auto& consume) { ReadAuditTrail(store, record, manifest, consume); };
   const bool has_failed = record.state() == proto::JobRecord::FAILED;
-  const int64_t saved_boundary = GetWindowEndBounds(manifest.identity()).after;
+  const WindowEndBounds saved_bounds = GetWindowEndBounds(manifest.identity());
   ChangeReport changes = ApplyJobToManifest(std::move(spec), plan, record.is_drained() || assumes_clean_stop,
                                             has_failed, read_audit, manifest);
   CheckNewSinkInputs(plan, manifest);
   PinInputStarts(plan.logical_plan, plan.connectors, manifest);
   PinReplayStarts(plan.logical_plan, plan.connectors, manifest);
-  CheckMovedCutover(plan.logical_plan, plan.connectors, manifest, saved_boundary);
+  CheckMovedCutover(plan.logical_plan, plan.connectors, manifest, saved_bounds);
   if (!assumes_clean_stop) {
     ProtectDueResults(store, plan, has_failed, manifest, changes);
     ProtectOrderedResults(store, plan, manifest);

@@ -3,6 +3,7 @@
 #include <absl/time/clock.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
@@ -69,35 +70,40 @@ const std::optional<OmittedRows>& LateStarts::FindOmittedRows(const TableDefinit
   if (!is_new || !ChecksStartOffsets(table, source)) return entry->second;
   if (IsUnread(checkpoint_, table_index)) {
     new_listings_[table_index] = ListSourceStart(plan_, checkpoint_, table_index);
-    return entry->second = SearchPartitions(table, new_listings_[table_index], /*read_row_count=*/0);
+    return entry->second = SearchPartitions(table, new_listings_[table_index]);
   }
   std::vector<PartitionInfo> partitions = GetPartitions(checkpoint_, table_index);
-  uint64_t read_row_count = 0;
   for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
     if (progress.table_index() != table_index || !progress.is_ordered()) continue;
-    read_row_count += progress.row_count();
     if (progress.row_count() >= kBoundingRowCount) partitions.at(progress.partition_index()) = {};
   }
   std::erase_if(partitions, [](const PartitionInfo& partition) { return partition.descriptor.empty(); });
-  return entry->second = SearchPartitions(table, partitions, read_row_count);
+  return entry->second = SearchPartitions(table, partitions);
 }
 
 // The rows that the job has read never replace the search, since all of them may be stragglers. They only show that the
 // table's definition fits the topic, and count as evidence for the deleted records.
 std::optional<OmittedRows> LateStarts::SearchPartitions(const TableDefinition& table,
-                                                        const std::vector<PartitionInfo>& partitions,
-                                                        uint64_t read_row_count) const {
-  std::optional<OmittedRows> rows = FindLatestOmittedRows(table, *plan_.connectors.sources.at(table.table_index),
-                                                          partitions, /*skips_malformed_records=*/read_row_count > 0);
+                                                        const std::vector<PartitionInfo>& partitions) const {
+  const uint64_t read_row_count = CountReadRows(table.table_index, /*is_ordered=*/true);
+  const bool has_read_rows = read_row_count > 0 || CountReadRows(table.table_index, /*is_ordered=*/false) > 0;
+  std::optional<OmittedRows> rows =
+      FindLatestOmittedRows(table, *plan_.connectors.sources.at(table.table_index), partitions,
+                            /*skips_malformed_records=*/has_read_rows, SearchDepth::kWithOutliers);
   if (!rows) return rows;
   uint64_t leading_row_count = 0;
   for (const auto& [index, row_count] : rows->leading_row_counts) leading_row_count += row_count;
+  std::optional<int64_t> unordered_bound;
   for (const auto& [index, row_count] : rows->leading_row_counts) {
     if (row_count == kLeadingRowCount) continue;
-    const int64_t bound = BoundByOtherTables(table, partitions[index]);
+    int64_t bound = BoundByOtherTables(table, partitions[index]);
     // With the first rows of other partitions, one without a row could be far ahead.
     const uint64_t evidence_row_count = std::max(read_row_count, row_count > 0 ? leading_row_count : 0);
     if (bound == kMaxWatermark && evidence_row_count >= kLeadingRowCount) continue;
+    if (bound == kMaxWatermark) {
+      if (!unordered_bound) unordered_bound = BoundByUnorderedRows(table);
+      bound = *unordered_bound;
+    }
     rows->max_event_time = std::max(rows->max_event_time, bound);
     if (bound != kMaxWatermark) continue;
     rows->description =
@@ -109,7 +115,38 @@ std::optional<OmittedRows> LateStarts::SearchPartitions(const TableDefinition& t
   return rows;
 }
 
-// Returns kMaxWatermark unless a table with the same event time has read the log up to the start of `partition`.
+uint64_t LateStarts::CountReadRows(int table_index, bool is_ordered) const {
+  uint64_t row_count = 0;
+  for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
+    if (progress.table_index() == table_index && progress.is_ordered() == is_ordered) row_count += progress.row_count();
+  }
+  return row_count;
+}
+
+// Unordered positions have no watermark, so this reads their last rows again. Returns kMaxWatermark if too few remain.
+int64_t LateStarts::BoundByUnorderedRows(const TableDefinition& table) const {
+  const std::vector<PartitionInfo> partitions = GetPartitions(checkpoint_, table.table_index);
+  std::vector<PartitionInfo> unread_parts;
+  std::vector<uint64_t> row_counts;
+  for (const proto::PartitionProgress& progress : checkpoint_.progress()) {
+    if (progress.table_index() != table.table_index || progress.is_ordered() || progress.row_count() == 0) continue;
+    const PartitionInfo& partition = partitions.at(progress.partition_index());
+    const int64_t stop_offset = GetLogRange(partition).stop_offset;
+    unread_parts.push_back(
+        SelectLogRange(partition, std::min(GetOffset(progress.position()), stop_offset), stop_offset));
+    row_counts.push_back(progress.row_count());
+  }
+  const std::optional<OmittedRows> rows =
+      FindLatestOmittedRows(table, *plan_.connectors.sources.at(table.table_index), unread_parts,
+                            /*skips_malformed_records=*/true, SearchDepth::kNearStart);
+  if (!rows) return kMaxWatermark;
+  for (const auto& [index, row_count] : rows->leading_row_counts)
+    row_counts[index] = std::min<uint64_t>(row_counts[index], row_count);
+  return std::reduce(row_counts.begin(), row_counts.end()) >= kLeadingRowCount ? rows->max_event_time : kMaxWatermark;
+}
+
+// Returns kMaxWatermark unless a table with the same event time has read the log up to the start of `partition`, either
+// from its beginning or for enough rows to include a punctual one.
 int64_t LateStarts::BoundByOtherTables(const TableDefinition& table, const PartitionInfo& partition) const {
   const std::string fingerprint =
       GetTable(ComputePlanIdentity(plan_), table.table_index).source_layout().event_time_fingerprint();
@@ -124,7 +161,9 @@ int64_t LateStarts::BoundByOtherTables(const TableDefinition& table, const Parti
       const int64_t watermark = GetMaxWatermark(progress);
       if (!IsLogPartition(log) || GetLogKey(log) != GetLogKey(partition)) continue;
       const int64_t start_offset = GetLogRange(partition).start_offset;
-      if (GetLogRange(log).start_offset < start_offset && GetOffset(progress.position()) >= start_offset &&
+      const LogRange range = GetLogRange(log);
+      if (range.start_offset > range.truncation_offset && progress.row_count() < kLeadingRowCount) continue;
+      if (range.start_offset < start_offset && GetOffset(progress.position()) >= start_offset &&
           watermark != kMinWatermark && watermark != kMaxWatermark) {
         bound = std::min(bound, watermark + other.max_watermark_delay_ms());
       }

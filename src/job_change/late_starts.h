@@ -30,8 +30,9 @@ class LateStarts {
   const std::optional<OmittedRows>& FindOmittedRows(const TableDefinition& table);
 
   std::optional<OmittedRows> SearchPartitions(const TableDefinition& table,
-                                              const std::vector<PartitionInfo>& partitions,
-                                              uint64_t read_row_count) const;
+                                              const std::vector<PartitionInfo>& partitions) const;
+  uint64_t CountReadRows(int table_index, bool is_ordered) const;
+  int64_t BoundByUnorderedRows(const TableDefinition& table) const;
   int64_t BoundByOtherTables(const TableDefinition& table, const PartitionInfo& partition) const;
 
   const PhysicalPlan& plan_;

@@ -101,7 +101,7 @@ std::map<int, std::vector<PartitionInfo>> CheckInputStarts(const LogicalPlan& pl
         CheckBackfillStart(table, connectors, partitions);
       } else if (const auto omitted =
                      FindOmittedInput(table, source, partitions, cutover_event_times.at(table_index),
-                                      manifest.checkpoint_id() == 0 ? SearchDepth::kWholeLog : SearchDepth::kEdit)) {
+                                      FindMaxRequiredEventTime(plan, table), SearchDepth::kWithOutliers)) {
         throw PlanError(table.location, "with 'lockstep.window-end.after', {}. {}", omitted->cause, omitted->remedy);
       }
     }
@@ -117,9 +117,30 @@ void PinInputStarts(const LogicalPlan& plan, const JobConnectors& connectors, pr
 }
 
 void CheckMovedCutover(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
-                       int64_t saved_boundary) {
-  if (manifest.checkpoint_id() == 0 || plan.window_end_bounds.after >= saved_boundary) return;
-  CheckInputStarts(plan, connectors, ListQueryIndexes(plan), manifest);
+                       const WindowEndBounds& saved_bounds) {
+  if (manifest.checkpoint_id() == 0) return;
+  const WindowEndBounds& bounds = plan.window_end_bounds;
+  if (bounds.after < saved_bounds.after) {
+    CheckInputStarts(plan, connectors, ListQueryIndexes(plan), manifest);
+    return;
+  }
+  if (bounds.after == kMinWatermark || bounds.until <= saved_bounds.until) return;
+  for (const auto& [table_index, min_time] : FindCutoverEventTimes(plan, ListQueryIndexes(plan))) {
+    const TableDefinition& table = *plan.tables[table_index];
+    const Source& source = *connectors.sources.at(table_index);
+    if (!ChecksStartOffsets(table, source)) continue;
+    // The admission has checked the earlier times, and the records that had expired by then.
+    const int64_t unchecked_time = std::max(min_time, ComputeBoundaryWatermark(table, saved_bounds.until) + 1);
+    const std::optional<OmittedInput> omitted =
+        FindOmittedInput(table, source, FindOrListPartitions(table, connectors, manifest), unchecked_time,
+                         FindMaxRequiredEventTime(plan, table), SearchDepth::kWithOutliers);
+    if (omitted && !omitted->is_expired) {
+      throw PlanError(table.location,
+                      "with a later 'lockstep.window-end.until', {}. Keep that setting, or set the table's option '{}' "
+                      "to 'true' to omit such records",
+                      omitted->cause, kTrustStartKey);
+    }
+  }
 }
 
 void PinReplayStarts(const LogicalPlan& plan, const JobConnectors& connectors, proto::Manifest& manifest) {
@@ -146,7 +167,7 @@ void PinReplayStarts(const LogicalPlan& plan, const JobConnectors& connectors, p
     if (!source.GetRetention()) continue;
     const std::vector<PartitionInfo> partitions = FindOrListPartitions(table, connectors, manifest);
     if (const std::optional<OmittedInput> omitted =
-            FindOmittedInput(table, source, partitions, min_time, SearchDepth::kEdit))
+            FindOmittedInput(table, source, partitions, min_time, kMaxWatermark, SearchDepth::kWithOutliers))
       throw PlanError(table.location, "the new version would lack records: {}. {}", omitted->cause, omitted->remedy);
     SetPartitions(manifest, table_index, partitions);
   }

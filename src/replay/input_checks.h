@@ -19,9 +19,9 @@ std::map<int, std::vector<PartitionInfo>> CheckInputStarts(const LogicalPlan& pl
 // Applies CheckInputStarts to all queries of a job without a checkpoint, and stores the listings in `manifest`.
 void PinInputStarts(const LogicalPlan& plan, const JobConnectors& connectors, proto::Manifest& manifest);
 
-// Applies CheckInputStarts to all queries of a job whose 'lockstep.window-end.after' now precedes `saved_boundary`.
+// Throws PlanError if a table of a job starts too late for the windows that it emits beyond its `saved_bounds`.
 void CheckMovedCutover(const LogicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
-                       int64_t saved_boundary);
+                       const WindowEndBounds& saved_bounds);
 
 // Throws PlanError if an edit lets a query take over from an outgoing version, but one of its unread tables starts too
 // late for its first windows. Stores the listings that it has checked in `manifest`, which is that of the edit.

@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
-#include <mutex>
+#include <ranges>
 
 #include "connectors/log_partition.h"
+#include "connectors/lost_input_error.h"
 #include "connectors/source_retention.h"
 #include "plan/lookback.h"
 #include "plan/option_reader.h"
@@ -20,13 +21,28 @@ namespace lockstep {
 namespace {
 
 constexpr int64_t kFirstBlockOffsetCount = 1024;
-constexpr int64_t kEditOffsetCount = int64_t{1} << 22;
+constexpr int64_t kOutlierBlockOffsetCount = 4096;            // Of each partition's first block, which has no timeout.
+constexpr int64_t kMaxOutlierOffsetCount = int64_t{1} << 22;  // Of all partitions.
+constexpr std::chrono::seconds kOutlierSearchTimeout{5};
 constexpr int kScanThreadCount = 8;
 
 struct TimedRow {
   int64_t offset = 0;
   int64_t event_time = 0;
+  int64_t watermark_delay_ms = 0;  // The table's greatest, or else that of this row.
   int64_t append_timestamp = kNoAppendTimestamp;
+};
+
+// Of one block of a partition.
+struct BlockSummary {
+  std::optional<TimedRow> latest_row;  // Of the rows up to the greatest required event time.
+  std::optional<TimedRow> excess_row;  // One of the others.
+  int64_t excess_row_majority = 0;     // Their number, minus that of the former.
+};
+
+struct BlockSummaries {
+  std::map<int, BlockSummary> by_partition;
+  bool is_complete = true;
 };
 
 class OmittedInputSearch {
@@ -36,26 +52,26 @@ class OmittedInputSearch {
       : table_(table),
         source_(source),
         partitions_(partitions),
-        watermark_delay_ms_(FindMaxWatermarkDelay(table).value_or(0)),
+        watermark_delay_ms_(FindMaxWatermarkDelay(table)),
         depth_(depth),
         malformed_record_budget_(skips_malformed_records ? kFirstBlockOffsetCount : 0),
         retained_ranges_(source.GetRetention()->ListRetainedRanges(partitions)),
         reader_(table, source, {}) {}
 
   // `end_offsets` are by partition index, here and below.
-  std::optional<OmittedInput> FindRequiredRow(std::map<int, int64_t> end_offsets, int64_t min_event_time) {
+  std::optional<OmittedInput> FindRequiredRow(std::map<int, int64_t> end_offsets, int64_t min_event_time,
+                                              int64_t max_event_time) {
     min_event_time_ = min_event_time;
+    max_event_time_ = max_event_time;
     std::optional<OmittedInput> omitted;
-    const auto exhausted_logs = SearchBefore(std::move(end_offsets), [&](int partition_index, const TimedRow& row) {
+    const auto accept_row = [&](int partition_index, const TimedRow& row) {
       omitted = DescribeOmittedRow(partition_index, row);
       return false;
-    });
+    };
+    const auto exhausted_logs = SearchBefore(std::move(end_offsets), accept_row);
     if (!omitted) omitted = FindExpiredInput(exhausted_logs);
-    if (omitted) return omitted;
-    for (const auto& [index, row] : FindLatestEarlierRows()) {
-      if (row.event_time >= min_event_time_) return DescribeOmittedRow(index, row);
-    }
-    return std::nullopt;
+    if (!omitted || omitted->is_expired) SearchOutliers(accept_row);
+    return omitted;
   }
 
   std::optional<OmittedRows> FindLatestRow(std::map<int, int64_t> end_offsets) {
@@ -68,9 +84,7 @@ class OmittedInputSearch {
     };
     const auto exhausted_logs = SearchBefore(std::move(end_offsets), accept_row);
     std::map<int, std::vector<TimedRow>> leading_rows = ReadLeadingRows(exhausted_logs);
-    for (const auto& [index, row] : FindLatestEarlierRows()) {
-      if (row.event_time >= min_event_time_) accept_row(index, row);
-    }
+    SearchOutliers(accept_row);
     for (const auto& [index, log] : exhausted_logs) {
       if (!omitted) {
         omitted = {.description = fmt::format("the broker has deleted those of partition {} before offset {}",
@@ -84,21 +98,25 @@ class OmittedInputSearch {
   }
 
  private:
-  // The least that a required record gives its partition.
-  int64_t GetMinWatermark() const { return min_event_time_ - watermark_delay_ms_; }
+  // Returns whether the search goes on.
+  using RowConsumer = std::function<bool(int partition_index, const TimedRow& row)>;
+
+  // The least that a required record near `row` gives its partition.
+  int64_t GetMinWatermark(const TimedRow& row) const { return min_event_time_ - row.watermark_delay_ms; }
 
   // A deleted record that is later than a punctual row by more than the delay would have made that row late. Some of
   // the leading `rows` of a log are punctual. A Kafka timestamp cannot show that, since a producer may set it.
   int64_t BoundDeletedRows(const std::vector<TimedRow>& rows) const {
-    const auto end = rows.begin() + std::min<ptrdiff_t>(std::ssize(rows), kLeadingRowCount);
-    return std::ranges::max_element(rows.begin(), end, {}, &TimedRow::event_time)->event_time + watermark_delay_ms_;
+    int64_t bound = kMinWatermark;
+    for (const TimedRow& row : rows | std::views::take(kLeadingRowCount))
+      bound = std::max(bound, row.event_time + row.watermark_delay_ms);
+    return bound;
   }
 
   // Goes back from `end_offsets` in blocks of doubling size, and passes the latest row of a block to `accept_row` if it
   // has at least `min_event_time_`. Ends if that returns false. Returns the logs whose start, which is above offset 0,
   // it has reached.
-  std::map<int, OffsetRange> SearchBefore(std::map<int, int64_t> end_offsets,
-                                          const std::function<bool(int, const TimedRow&)>& accept_row) {
+  std::map<int, OffsetRange> SearchBefore(std::map<int, int64_t> end_offsets, const RowConsumer& accept_row) {
     std::map<int, OffsetRange> exhausted_logs;
     for (int64_t offset_count = kFirstBlockOffsetCount; !end_offsets.empty(); offset_count *= 2) {
       std::map<int, OffsetRange> blocks;
@@ -106,16 +124,20 @@ class OmittedInputSearch {
         const int64_t end = std::min(end_offset, retained_ranges_[index].end);
         blocks[index] = {std::max(end - offset_count, retained_ranges_[index].begin), end};
       }
-      const std::map<int, TimedRow> latest_rows = FindLatestRows(blocks);
-      for (const auto& [index, row] : latest_rows) {
-        if (row.event_time >= min_event_time_ && !accept_row(index, row)) return {};
+      std::map<int, BlockSummary> summaries = SummarizeBlocks(blocks).by_partition;
+      const auto is_exhausted = [&](int index) { return blocks.at(index).begin <= retained_ranges_[index].begin; };
+      for (auto& [index, summary] : summaries) {
+        // Rows after the required ones are no outliers if they prevail, so the required ones precede them.
+        if (summary.excess_row_majority > 0 && !is_exhausted(index)) summary.latest_row = summary.excess_row;
+        const std::optional<TimedRow>& latest = summary.latest_row;
+        if (latest && latest->event_time >= min_event_time_ && !accept_row(index, *latest)) return {};
       }
       end_offsets.clear();
       for (const auto& [index, block] : blocks) {
-        const auto latest = latest_rows.find(index);
-        if (block.begin == retained_ranges_[index].begin) {
-          if (block.begin > 0) exhausted_logs[index] = retained_ranges_[index];
-        } else if (latest == latest_rows.end() || latest->second.event_time >= GetMinWatermark()) {
+        const std::optional<TimedRow>& latest = summaries[index].latest_row;
+        if (is_exhausted(index)) {
+          if (retained_ranges_[index].begin > 0) exhausted_logs[index] = retained_ranges_[index];
+        } else if (!latest || latest->event_time >= GetMinWatermark(*latest)) {
           end_offsets[index] = block.begin;
         } else {
           unsearched_end_offsets_[index] = block.begin;
@@ -125,28 +147,54 @@ class OmittedInputSearch {
     return exhausted_logs;
   }
 
-  // Follows SearchBefore, and returns the latest row that each partition has before those that it has read. An old
-  // record may have another schema, and one without an event time belongs to no window.
-  std::map<int, TimedRow> FindLatestEarlierRows() {
-    if (depth_ == SearchDepth::kNearStart || unsearched_end_offsets_.empty()) return {};
-    retained_ranges_ = source_.GetRetention()->ListRetainedRanges(partitions_);
-    std::map<int, OffsetRange> ranges;
-    int64_t offset_count = 0;
-    for (const auto& [index, end] : unsearched_end_offsets_) {
-      int64_t begin = std::min(retained_ranges_[index].begin, end);
-      if (depth_ == SearchDepth::kEdit)
-        begin = std::max(begin, end - kEditOffsetCount / std::ssize(unsearched_end_offsets_));
-      ranges[index] = {begin, end};
-      offset_count += end - begin;
-    }
-    if (offset_count > kEditOffsetCount) {
-      spdlog::warn(
-          "table '{}' starts early enough unless a timestamp outlier is among its {} earlier offsets, which are read "
-          "now. Its option '{}' omits this check",
-          table_.name, offset_count, kTrustStartKey);
-    }
+  // Continues SearchBefore within the limits of `depth_`. An old record may have another schema, and one without an
+  // event time belongs to no window.
+  void SearchOutliers(const RowConsumer& accept_row) {
+    if (depth_ == SearchDepth::kNearStart) return;
     malformed_record_budget_ = INT64_MAX;
-    return FindLatestRows(ranges);
+    const ScanDeadline deadline = std::chrono::steady_clock::now() + kOutlierSearchTimeout;
+    std::map<int, int64_t>& end_offsets = unsearched_end_offsets_;
+    int64_t searched_count = 0;
+    while (!end_offsets.empty() && searched_count < kMaxOutlierOffsetCount) {
+      const int64_t total_count = std::min(3 * searched_count, kMaxOutlierOffsetCount - searched_count);
+      const int64_t offset_count = std::max(kOutlierBlockOffsetCount, total_count / std::ssize(end_offsets));
+      std::map<int, OffsetRange> blocks;
+      for (const auto& [index, end] : end_offsets) blocks[index] = {std::max<int64_t>(end - offset_count, 0), end};
+      const BlockSummaries summaries = SummarizeBlocks(blocks, searched_count == 0 ? ScanDeadline::max() : deadline);
+      for (const auto& [index, summary] : summaries.by_partition) {
+        const std::optional<TimedRow>& latest = summary.latest_row;
+        if (latest && latest->event_time >= min_event_time_ && !accept_row(index, *latest)) return;
+      }
+      if (!summaries.is_complete) break;
+      for (const auto& [index, block] : blocks) {
+        searched_count += block.end - block.begin;
+        end_offsets[index] = block.begin;
+      }
+      std::erase_if(end_offsets,
+                    [&](const auto& entry) { return entry.second <= retained_ranges_[entry.first].begin; });
+    }
+    if (end_offsets.empty()) return;
+    const auto [index, offset] = *end_offsets.begin();
+    spdlog::warn(
+        "table '{}' was searched for timestamp outliers in {} offsets before its start, in partition {} back to offset "
+        "{}. The results lack any earlier one; 'earliest-offset' would include it",
+        table_.name, searched_count, partitions_[index].name, offset);
+  }
+
+  // Passes what the broker retains of `ranges` to `scan`, and repeats that if retention overtakes it.
+  template <typename Scan>
+  auto ScanRetainedRanges(std::map<int, OffsetRange> ranges, const Scan& scan) {
+    while (true) {
+      for (auto& [index, range] : ranges) range.begin = std::max(range.begin, retained_ranges_[index].begin);
+      try {
+        return scan(ranges);
+      } catch (const LostInputError&) {
+        retained_ranges_ = source_.GetRetention()->ListRetainedRanges(partitions_);
+        if (std::ranges::none_of(
+                ranges, [&](const auto& entry) { return entry.second.begin < retained_ranges_[entry.first].begin; }))
+          throw;
+      }
+    }
   }
 
   // Thread-safe.
@@ -166,9 +214,14 @@ class OmittedInputSearch {
     const SampledRows decoded = reader_.DecodeChunk(chunk);
     std::vector<TimedRow> rows;
     for (size_t index = 0; index < decoded.entries.size(); ++index) {
-      const std::optional<int64_t> event_time = reader_.ComputeEventTime(decoded.rows.GetRow(index));
+      const Row fields = decoded.rows.GetRow(index);
+      const std::optional<int64_t> event_time = reader_.ComputeEventTime(fields);
       if (!event_time) continue;
-      TimedRow& row = rows.emplace_back(GetOffset(decoded.entries[index].position), *event_time);
+      const int64_t delay_ms =
+          watermark_delay_ms_
+              ? *watermark_delay_ms_
+              : std::max<int64_t>(*event_time - reader_.ComputeWatermark(fields).value_or(*event_time), 0);
+      TimedRow& row = rows.emplace_back(GetOffset(decoded.entries[index].position), *event_time, delay_ms);
       if (chunk.append_timestamps.empty()) continue;
       const auto record = std::ranges::lower_bound(chunk.records, row.offset, {}, &Record::offset);
       row.append_timestamp = chunk.append_timestamps.at(record - chunk.records.begin());
@@ -176,43 +229,49 @@ class OmittedInputSearch {
     return rows;
   }
 
-  // Returns the row with the greatest event time of each block that has one.
-  std::map<int, TimedRow> FindLatestRows(const std::map<int, OffsetRange>& blocks) {
-    std::map<int, TimedRow> latest_rows;
-    std::mutex mutex;  // Guards `latest_rows`.
-    ScanOffsetRanges(source_, partitions_, blocks, kScanThreadCount, [&](const RecordChunk& chunk) {
-      const std::vector<TimedRow> rows = DecodeRows(chunk);
-      if (rows.empty()) return true;
-      const TimedRow& row = *std::ranges::max_element(rows, {}, &TimedRow::event_time);
-      const std::lock_guard lock(mutex);
-      TimedRow& latest = latest_rows.try_emplace(chunk.partition_index, row).first->second;
-      if (row.event_time > latest.event_time) latest = row;
-      return true;
+  BlockSummaries SummarizeBlocks(const std::map<int, OffsetRange>& blocks,
+                                 ScanDeadline deadline = ScanDeadline::max()) {
+    return ScanRetainedRanges(blocks, [&](const std::map<int, OffsetRange>& ranges) {
+      BlockSummaries summaries;
+      for (const auto& [index, range] : ranges) summaries.by_partition[index] = {};
+      const auto add_chunk = [&](const RecordChunk& chunk) {
+        BlockSummary& summary = summaries.by_partition.at(chunk.partition_index);  // Only one thread reads a partition.
+        for (const TimedRow& row : DecodeRows(chunk)) {
+          const bool is_excess = row.event_time > max_event_time_;
+          summary.excess_row_majority += is_excess ? 1 : -1;
+          std::optional<TimedRow>& latest = is_excess ? summary.excess_row : summary.latest_row;
+          if (!latest || row.event_time > latest->event_time) latest = row;
+        }
+        return true;
+      };
+      summaries.is_complete = ScanOffsetRanges(source_, partitions_, ranges, kScanThreadCount, add_chunk, deadline);
+      return summaries;
     });
-    return latest_rows;
   }
 
   std::map<int, std::vector<TimedRow>> ReadLeadingRows(const std::map<int, OffsetRange>& logs) {
-    std::map<int, std::vector<TimedRow>> leading_rows;
-    ScanOffsetRanges(source_, partitions_, logs, /*thread_count=*/1, [&](const RecordChunk& chunk) {
-      std::vector<TimedRow>& rows = leading_rows[chunk.partition_index];
-      std::ranges::copy(DecodeRows(chunk), std::back_inserter(rows));
-      return rows.size() < kLeadingRowCount;
+    return ScanRetainedRanges(logs, [&](const std::map<int, OffsetRange>& ranges) {
+      std::map<int, std::vector<TimedRow>> leading_rows;
+      ScanOffsetRanges(source_, partitions_, ranges, /*thread_count=*/1, [&](const RecordChunk& chunk) {
+        std::vector<TimedRow>& rows = leading_rows[chunk.partition_index];
+        std::ranges::copy(DecodeRows(chunk), std::back_inserter(rows));
+        return rows.size() < kLeadingRowCount;
+      });
+      return leading_rows;
     });
-    return leading_rows;
   }
 
   // The deleted records are older than required if the first retained one is, unless that one is late. Its Kafka
   // timestamp or the rows after it must show that it is not.
   std::optional<OmittedInput> FindExpiredInput(const std::map<int, OffsetRange>& logs) {
     std::map<int, std::vector<TimedRow>> leading_rows = ReadLeadingRows(logs);
-    const auto is_old = [&](const TimedRow& row) { return row.event_time < GetMinWatermark(); };
+    const auto is_old = [&](const TimedRow& row) { return row.event_time < GetMinWatermark(row); };
     for (const auto& [index, log] : logs) {
       const std::vector<TimedRow>& rows = leading_rows[index];
       const auto old_row_count = static_cast<size_t>(std::ranges::find_if_not(rows, is_old) - rows.begin());
       const int64_t append_timestamp = old_row_count > 0 ? rows.front().append_timestamp : kNoAppendTimestamp;
       if (old_row_count >= kLeadingRowCount) continue;
-      if (append_timestamp != kNoAppendTimestamp && append_timestamp < GetMinWatermark()) continue;
+      if (append_timestamp != kNoAppendTimestamp && append_timestamp < GetMinWatermark(rows.front())) continue;
       return OmittedInput{
           fmt::format("{}, and the broker has deleted those of partition {} before offset {}, which may include some",
                       DescribeRequirement(), partitions_[index].name, log.begin),
@@ -251,10 +310,11 @@ class OmittedInputSearch {
   const TableDefinition& table_;
   const Source& source_;
   const std::vector<PartitionInfo>& partitions_;
-  const int64_t watermark_delay_ms_;
+  const std::optional<int64_t> watermark_delay_ms_;
   const SearchDepth depth_;
-  std::atomic<int64_t> malformed_record_budget_;   // How many more are skipped.
-  int64_t min_event_time_ = 0;                     // Of the rows that are searched for.
+  std::atomic<int64_t> malformed_record_budget_;  // How many more are skipped.
+  int64_t min_event_time_ = 0;                    // Of the rows that are searched for, as is the next.
+  int64_t max_event_time_ = kMaxWatermark;
   std::map<int, int64_t> unsearched_end_offsets_;  // Of the logs whose start SearchBefore has not reached.
   std::vector<OffsetRange> retained_ranges_;
   TableReader reader_;
@@ -270,6 +330,14 @@ std::map<int, int64_t> ListLateStarts(const std::vector<PartitionInfo>& partitio
   return start_offsets;
 }
 
+// Whether a row can suppress one with a lesser event time.
+bool HasDeduplicationByArrival(const LogicalNode& node) {
+  const auto* deduplicate = std::get_if<DeduplicateNode>(&node.operation);
+  return (deduplicate != nullptr && deduplicate->time_column < 0) ||
+         std::ranges::any_of(node.inputs,
+                             [](const LogicalNodePtr& input) { return HasDeduplicationByArrival(*input); });
+}
+
 }  // namespace
 
 bool ChecksStartOffsets(const TableDefinition& table, const Source& source) {
@@ -278,11 +346,11 @@ bool ChecksStartOffsets(const TableDefinition& table, const Source& source) {
 
 std::optional<OmittedRows> FindLatestOmittedRows(const TableDefinition& table, const Source& source,
                                                  const std::vector<PartitionInfo>& partitions,
-                                                 bool skips_malformed_records) {
+                                                 bool skips_malformed_records, SearchDepth depth) {
   std::map<int, int64_t> start_offsets = ListLateStarts(partitions);
   if (start_offsets.empty()) return std::nullopt;
   try {
-    return OmittedInputSearch(table, source, partitions, SearchDepth::kEdit, skips_malformed_records)
+    return OmittedInputSearch(table, source, partitions, depth, skips_malformed_records)
         .FindLatestRow(std::move(start_offsets));
   } catch (const JobError& error) {
     return OmittedRows{kMaxWatermark, /*is_retained=*/true, fmt::format("they cannot be checked: {}", error.what())};
@@ -291,7 +359,7 @@ std::optional<OmittedRows> FindLatestOmittedRows(const TableDefinition& table, c
 
 std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
                                              const std::vector<PartitionInfo>& partitions, int64_t min_event_time,
-                                             SearchDepth depth) {
+                                             int64_t max_event_time, SearchDepth depth) {
   if (!ChecksStartOffsets(table, source)) return {};
   std::map<int, int64_t> start_offsets = ListLateStarts(partitions);
   if (start_offsets.empty()) return std::nullopt;
@@ -306,7 +374,7 @@ std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const
   }
   try {
     return OmittedInputSearch(table, source, partitions, depth, /*skips_malformed_records=*/false)
-        .FindRequiredRow(std::move(start_offsets), min_event_time);
+        .FindRequiredRow(std::move(start_offsets), min_event_time, max_event_time);
   } catch (const JobError& error) {
     return OmittedInput{
         fmt::format("the records around the start of table '{}' cannot be checked: {}", table.name, error.what()),
@@ -326,6 +394,17 @@ std::map<int, int64_t> FindCutoverEventTimes(const LogicalPlan& plan, const std:
     }
   }
   return min_event_times;
+}
+
+int64_t FindMaxRequiredEventTime(const LogicalPlan& plan, const TableDefinition& table) {
+  if (plan.window_end_bounds.until == kMaxWatermark || !table.event_time) return kMaxWatermark;
+  int64_t lookahead_ms = 0;
+  for (const Query& query : plan.queries) {
+    if (!ListScannedTables(*query.root).contains(table.table_index)) continue;
+    if (HasDeduplicationByArrival(*query.root)) return kMaxWatermark;
+    lookahead_ms = std::max(lookahead_ms, ComputeLookahead(*query.root));
+  }
+  return ComputeBoundaryWatermark(table, plan.window_end_bounds.until) + lookahead_ms;
 }
 
 }  // namespace lockstep

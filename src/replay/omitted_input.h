@@ -33,28 +33,32 @@ inline constexpr size_t kLeadingRowCount = 16;
 // Only a timestamp outlier can precede those, and Kafka has no index that finds one.
 enum class SearchDepth : uint8_t {
   kNearStart,
-  kEdit,      // Also the 2^22 offsets before those, since a live edit holds its job and has a timeout.
-  kWholeLog,  // Also every other retained record.
+  // Also the 2^22 offsets before those, for at most 5 s. No admission can be cancelled, and an edit holds its job.
+  kWithOutliers,
 };
 
 // False for another connector, and for a table without an event time or with kTrustStartKey.
 bool ChecksStartOffsets(const TableDefinition& table, const Source& source);
 
-// Bounds the event times of the records before the start of `partitions`, if there are any, with SearchDepth::kEdit.
+// Bounds the event times of the records before the start of `partitions`, if there are any.
 // The first retained rows and the watermark delay bound the deleted ones. With `skips_malformed_records`, a few records
 // near the start need not have an event time that can be decoded.
 std::optional<OmittedRows> FindLatestOmittedRows(const TableDefinition& table, const Source& source,
                                                  const std::vector<PartitionInfo>& partitions,
-                                                 bool skips_malformed_records);
+                                                 bool skips_malformed_records, SearchDepth depth);
 
-// Looks for records before the start of `partitions` with an event time of at least `min_event_time`, which is
-// kMinWatermark if every record is needed. Returns nothing unless ChecksStartOffsets.
+// Looks for records before the start of `partitions` with an event time from `min_event_time`, which is kMinWatermark
+// if every record is needed, to `max_event_time`. Returns nothing unless ChecksStartOffsets.
 std::optional<OmittedInput> FindOmittedInput(const TableDefinition& table, const Source& source,
                                              const std::vector<PartitionInfo>& partitions, int64_t min_event_time,
+                                             int64_t max_event_time = kMaxWatermark,
                                              SearchDepth depth = SearchDepth::kNearStart);
 
 // Returns by table index the least event time that the queries with `query_indexes` need for the windows after the
 // plan's 'lockstep.window-end.after'. It is empty without that setting.
 std::map<int, int64_t> FindCutoverEventTimes(const LogicalPlan& plan, const std::vector<int>& query_indexes);
+
+// Returns the greatest event time in `table` that can affect a window up to the plan's 'lockstep.window-end.until'.
+int64_t FindMaxRequiredEventTime(const LogicalPlan& plan, const TableDefinition& table);
 
 }  // namespace lockstep

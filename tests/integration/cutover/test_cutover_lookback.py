@@ -1,12 +1,17 @@
 """A job with `lockstep.window-end.after` reads every record that its windows need, or is refused."""
 
+import struct
+import threading
+
 import pytest
 from background_process import RunningJob
 from cluster_client import start_cluster, submit_job, wait_for_nodes
 from cutover_jobs import COLUMNS, DIFFERENT_STATUS, SESSIONS, WINDOWS, add_settings, format_time, make_row
 from event_jobs import EVENT_COLUMNS, format_event, verify_job
+from fault_proxies import FETCH, run_kafka_proxy
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, get_table_options, read_file_rows, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from replay_jobs import get_timestamp, produce_events
 from server_process import wait_until
@@ -128,6 +133,91 @@ def test_the_search_for_outliers_passes_old_malformed_records(has_outlier, write
     else:
         run_job(tmp_path)
         assert read_file_rows(tmp_path) == [make_row(60, 70, 0, 1)]
+
+
+@pytest.mark.parametrize(
+    ("fault", "outlier_offset"),
+    [
+        ("stall", None),
+        ("stall", 9000),
+        pytest.param("stall", 3000, marks=mark_known_bug(406)),
+        ("retention", None),
+        ("retention", 3000),
+    ],
+)
+def test_old_records_cannot_block_the_search_for_outliers(
+    fault, outlier_offset, write_cutover, kafka, driver, topic, tmp_path
+):
+    """The fault hits the fetch of the first retained offset."""
+    first_offset = 777
+    produce_events(driver, topic, [(65 if offset == outlier_offset else 10, 0) for offset in range(12001)])
+    driver.delete_records(topic, 0, first_offset)
+    produce_events(driver, topic, [(61, 0)])
+    start = {"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": "partition:0,offset:12001"}
+    write_job(
+        tmp_path, get_table_options(kafka, topic, "PROXY") | BOUNDED | start, FILE_SINK, EVENT_COLUMNS, COLUMNS, WINDOWS
+    )
+    add_settings(tmp_path / "job.sql", after=BOUNDARY)
+    has_ended = threading.Event()
+
+    def handle_request(api_key, frame, forward):
+        if api_key == FETCH and struct.pack(">q", first_offset) in frame:
+            has_ended.wait() if fault == "stall" else driver.delete_records(topic, 0, 2000)
+        return forward()
+
+    with run_kafka_proxy(kafka, handle_request):
+        try:
+            log = run_job(tmp_path, REFUSED_STATUS if outlier_offset else 0).stderr
+        finally:
+            has_ended.set()
+    if outlier_offset:
+        assert f"the record at offset {outlier_offset} " in log
+    else:
+        assert read_file_rows(tmp_path) == [make_row(60, 70, 0, 1)]
+        assert fault != "stall" or "was searched for timestamp outliers" in log
+
+
+@pytest.mark.parametrize("later_record_count", [10, 3000], ids=["near_start", "long_before"])
+def test_an_outlier_after_the_last_window_is_not_required(later_record_count, write_cutover, driver, topic, tmp_path):
+    def run_until(until, expected_status):
+        write_cutover(WINDOWS, 30)
+        add_settings(tmp_path / "job.sql", until=until)
+        return run_job(tmp_path, expected_status).stderr
+
+    seconds = [75 * 365 * 24 * 3600, 70, *[10] * later_record_count]
+    driver.produce(topic, [Message(format_event(time), timestamp=get_timestamp(10)) for time in seconds])
+    produce_events(driver, topic, [(61, 0)])
+    assert "the record at offset 1 " in run_until(80, REFUSED_STATUS)
+    run_until(70, 0)
+    assert read_file_rows(tmp_path) == [make_row(60, 70, 0, 1)]
+    verify_job(tmp_path)
+
+
+def test_a_start_after_the_last_window_is_refused_despite_a_straggler(write_cutover, driver, topic, tmp_path):
+    seconds = [65, *[90] * 6000, 10]
+    driver.produce(topic, [Message(format_event(time), timestamp=get_timestamp(10)) for time in seconds])
+    produce_events(driver, topic, [(91, 0)])
+    write_cutover(WINDOWS, 30)
+    add_settings(tmp_path / "job.sql", until=70)
+    assert f"has the event time {format_time(90)}" in run_job(tmp_path, REFUSED_STATUS).stderr
+
+
+def test_an_edit_cannot_move_the_last_window_past_an_omitted_record(kafka, driver, topic, tmp_path):
+    def write_sql(until):
+        start = {"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": "partition:0,offset:2"}
+        write_job(tmp_path, get_table_options(kafka, topic) | start, FILE_SINK, EVENT_COLUMNS, COLUMNS, WINDOWS)
+        add_settings(tmp_path / "job.sql", after=BOUNDARY, until=until)
+
+    produce_events(driver, topic, [(85, 0), (10, 0), (61, 0)])
+    write_sql(70)
+    with RunningJob(tmp_path) as job:
+        job.wait_for_checkpoints(2)
+        job.stop()
+    write_sql(80)
+    run_lockstep(tmp_path, "run", "job.sql", "--dry-run")
+    write_sql(90)
+    message = run_lockstep(tmp_path, "run", "job.sql", "--dry-run", expected_status=REFUSED_STATUS).stderr
+    assert "the record at offset 0 " in message
 
 
 @pytest.mark.parametrize(

@@ -196,8 +196,40 @@ def test_stragglers_do_not_bound_the_records_before_a_late_start(earlier_record,
         driver.delete_records(topic.name, 0, 27)
     query = declare_sink("added") + format_insert("added")
     assert "could be partial" in preview_edit(tmp_path, sql + query, expected_status=REFUSED_STATUS)
+    copy_query = topic.declare_table("events_copy") + declare_sink("added") + format_insert("added", "events_copy")
+    if earlier_record == "expired":
+        driver.delete_records(topic.name, 0, 28)
+        assert "could be partial" in preview_edit(tmp_path, sql + copy_query, expected_status=REFUSED_STATUS)
     trusted_sql = sql.replace("'latest-offset'", "'latest-offset', 'scan.history.trust-start' = 'true'")
     assert "'totals' is unchanged" in preview_edit(tmp_path, trusted_sql + query)
+
+
+@pytest.mark.parametrize(("earlier_record", "row_count"), [("malformed", 20), ("expired", 20), ("expired", 3)])
+def test_the_rows_of_stateless_queries_are_evidence(earlier_record, row_count, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver, partition_count=2)
+    driver.produce(topic.name, [Message("hello", 1)])
+    if earlier_record == "expired":
+        driver.delete_records(topic.name, 1, 1)
+    topic.produce_seconds(range(row_count))
+    offsets = "partition:0,offset:0;partition:1,offset:1"
+    sql = topic.declare_table(
+        options={"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": offsets}
+    )
+    sql += declare_sink("copied") + format_copy("copied", "events")
+    run_until_row_counts(tmp_path, sql, {"copied": row_count})
+    sql += declare_sink("added") + format_insert("added")
+    report = preview_edit(tmp_path, sql, expected_status=0 if row_count >= 16 else REFUSED_STATUS)
+    if earlier_record == "expired":
+        assert ("starts before 2024-01-01 00:00:19.001" if row_count >= 16 else "could be partial") in report
+
+
+@pytest.mark.parametrize("watermark", ["ts", "LEAST(ts, TO_TIMESTAMP_LTZ(received_ms, 3))"], ids=["plain", "capped"])
+def test_the_watermark_delay_bounds_expired_records(watermark, topic, driver, tmp_path):
+    sql = start_window_job(topic, tmp_path)
+    driver.delete_records(topic.name, 0, 5)
+    sql += topic.declare_table("events_copy").replace("AS ts - INTERVAL '1'", f"AS {watermark} - INTERVAL '30'")
+    report = preview_edit(tmp_path, sql + declare_sink("added") + format_insert("added", "events_copy"))
+    assert "no window that starts before 2024-01-01 00:00:50.001" in report
 
 
 def test_an_added_query_follows_an_outlier_long_before_a_late_start(topic, tmp_path):
