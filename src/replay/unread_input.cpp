@@ -27,12 +27,11 @@ struct SearchResult {
 // outlier (docs/equality.md) proves nothing.
 class PassageTracker {
  public:
-  // A punctual row with at least `passing_time` makes those up to `max_event_time` late.
-  PassageTracker(const WatermarkOptions& options, int64_t max_event_time, int64_t passing_time)
-      : options_(options), max_event_time_(max_event_time), passing_time_(passing_time) {}
+  PassageTracker(const WatermarkOptions& options, int64_t max_event_time)
+      : options_(options), max_event_time_(max_event_time) {}
 
   // Returns false if the row is too far ahead to raise a watermark. `clock` is its Kafka timestamp, or the wall time.
-  bool AddRow(int64_t event_time, int64_t clock) {
+  bool AddRow(int64_t event_time, std::optional<int64_t> watermark, int64_t clock) {
     clock_ = std::max(clock_, clock);
     const std::optional<int64_t> previous_time = previous_time_;
     const int64_t max_lead_ms = options_.max_watermark_lead_ms;
@@ -43,7 +42,7 @@ class PassageTracker {
     if (event_time <= max_event_time_) confirming_row_count_.reset();
     if (confirming_row_count_) {
       --*confirming_row_count_;
-    } else if (event_time >= passing_time_) {
+    } else if (watermark >= max_event_time_) {
       const bool may_be_refuted = options_.order != ScanOrder::kAppend && options_.outlier_threshold_ms > 0 &&
                                   event_time - options_.outlier_threshold_ms > previous_time;
       confirming_row_count_ = may_be_refuted ? kOutlierLookaheadRowCount : 0;
@@ -57,7 +56,6 @@ class PassageTracker {
  private:
   const WatermarkOptions options_;
   const int64_t max_event_time_;
-  const int64_t passing_time_;
   int64_t clock_ = kNoAppendTimestamp;
   std::optional<int64_t> previous_time_;
   std::optional<int> confirming_row_count_;  // After a passing row: how many more rows can still refute it.
@@ -75,22 +73,25 @@ void SearchTable(const TableDefinition& table, const Source& source, const Unrea
     ranges[index] = {std::max(unread_offsets.back() - kWatermarkOffsetCount, retained_ranges[index].begin),
                      retained_ranges[index].end};
   }
-  TableReader reader(table, source, {});
+  TableDefinition timed_table = table;
+  if (!unread.watermark_delay_ms) timed_table.watermark = unread.watermark;
+  TableReader reader(timed_table, source, {});
   const int64_t wall_time_ms = absl::ToUnixMillis(absl::Now());
   std::map<std::string, PassageTracker> trackers;  // By partition name.
   for (const PartitionInfo& partition : partitions)
-    trackers.try_emplace(partition.name, source.GetWatermarkOptions(), max_event_time,
-                         max_event_time + unread.watermark_delay_ms);
+    trackers.try_emplace(partition.name, source.GetWatermarkOptions(), max_event_time);
   ScanOffsetRanges(source, partitions, ranges, /*thread_count=*/1, [&](const RecordChunk& chunk) {
     PassageTracker& tracker = trackers.at(partitions[chunk.partition_index].name);
     const SampledRows decoded = reader.DecodeChunk(chunk);
     for (size_t index = 0; index < decoded.entries.size(); ++index) {
-      const std::optional<int64_t> event_time = reader.ComputeEventTime(decoded.rows.GetRow(index));
+      const Row row = decoded.rows.GetRow(index);
+      const std::optional<int64_t> event_time = reader.ComputeEventTime(row);
       if (!event_time) continue;
       const int64_t offset = GetOffset(decoded.entries[index].position);
       const auto record = std::ranges::lower_bound(chunk.records, offset, {}, &Record::offset);
       const bool is_counted = tracker.AddRow(
           *event_time,
+          unread.watermark_delay_ms ? *event_time - *unread.watermark_delay_ms : reader.ComputeWatermark(row),
           chunk.append_timestamps.empty() ? wall_time_ms : chunk.append_timestamps.at(record - chunk.records.begin()));
       if (*event_time > max_event_time) {
         result.has_later_record |= is_counted;

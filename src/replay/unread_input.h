@@ -15,7 +15,10 @@ struct UnreadTable {
   int table_index = 0;                    // Of the plan that reads it now.
   std::vector<PartitionInfo> partitions;  // They start at the earlier job's positions.
   int64_t lookahead_ms = 0;               // The greatest ComputeLookahead of the earlier job's queries.
-  int64_t watermark_delay_ms = 0;         // Of the earlier job's table, which decides what is late for its windows.
+  // What decides which records are late for the earlier job's windows: the greatest delay of its WATERMARK if that is
+  // known, and else that expression over the stored row of the table with `table_index`.
+  std::optional<int64_t> watermark_delay_ms;
+  ExpressionPtr watermark;
 };
 
 // Describes a record of `tables` that is not late and can affect a window up to the plan's 'lockstep.window-end.after',

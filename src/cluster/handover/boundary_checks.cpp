@@ -12,6 +12,7 @@
 #include "connectors/log_partition.h"
 #include "connectors/source_retention.h"
 #include "job_change/source_starts.h"
+#include "plan/fingerprint.h"
 #include "plan/lookback.h"
 #include "replay/unread_input.h"
 
@@ -32,6 +33,23 @@ bool HasOnlyLocalEventTimes(const LogicalPlan& plan) {
     }
   }
   return true;
+}
+
+// Returns the WATERMARK of `earlier` over the stored row of `table`. Throws PlanError if that lacks one of its columns.
+ExpressionPtr RebindWatermark(const TableDefinition& earlier, const TableDefinition& table) {
+  return ReplaceColumns(earlier.watermark, [&](const Expression& column) {
+    const std::string fingerprint = ComputeFieldFingerprint(earlier, {column.column_index});
+    for (int index = 0; index < std::ssize(table.physical_columns) + std::ssize(table.metadata_columns); ++index) {
+      if (ComputeFieldFingerprint(table, {index}) == fingerprint) return MakeColumnReference(index, column.type);
+    }
+    const auto metadata_index = column.column_index - std::ssize(earlier.physical_columns);
+    throw PlanError(table.location,
+                    "the predecessor's WATERMARK decides whether its windows are complete, but table '{}' lacks its "
+                    "column '{}' of that type. Declare the column in this run",
+                    table.name,
+                    metadata_index < 0 ? earlier.physical_columns[column.column_index].name
+                                       : earlier.metadata_columns.at(metadata_index).name);
+  });
 }
 
 class BoundaryHandover {
@@ -88,8 +106,8 @@ class BoundaryHandover {
         CheckLogsAreIntact(*plan_.connectors.sources.at(table_index), partitions);
         tables.push_back({table_index, std::move(partitions),
                           earlier_plan_ ? FindMaxLookahead(*earlier_plan_, earlier_index)
-                                        : FindMaxLookahead(plan_.logical_plan, table_index),
-                          FindWatermarkDelay(earlier_index, table_index)});
+                                        : FindMaxLookahead(plan_.logical_plan, table_index)});
+        SetEarlierWatermark(earlier_index, tables.back());
       }
     }
     if (const std::optional<std::string> cause = FindUnreadInput(plan_.logical_plan, plan_.connectors, tables))
@@ -195,10 +213,17 @@ class BoundaryHandover {
     if (const std::optional<std::string> cause = FindUnreadableStart(source, starts)) RefusePartialWindows(*cause);
   }
 
-  // The successor's delay stands in if the predecessor's WATERMARK has none, or release 0.1.0 has not stored it.
-  int64_t FindWatermarkDelay(int earlier_index, int table_index) const {
+  // The successor's WATERMARK stands in if the predecessor has none, or has stored neither its delay nor its plan.
+  void SetEarlierWatermark(int earlier_index, UnreadTable& unread) const {
     const Identity::Table& earlier = GetTable(predecessor_.identity(), earlier_index);
-    return (earlier.has_max_watermark_delay_ms() ? earlier : GetTable(identity_, table_index)).max_watermark_delay_ms();
+    const TableDefinition& table = *plan_.logical_plan.tables[unread.table_index];
+    if (earlier.has_max_watermark_delay_ms()) {
+      unread.watermark_delay_ms = earlier.max_watermark_delay_ms();
+    } else if (earlier_plan_ && earlier_plan_->tables[earlier_index]->watermark) {
+      unread.watermark = RebindWatermark(*earlier_plan_->tables[earlier_index], table);
+    } else {
+      unread.watermark = table.watermark;
+    }
   }
 
   static int64_t FindMaxLookahead(const LogicalPlan& plan, int table_index) {

@@ -241,3 +241,25 @@ def test_a_successor_waits_for_the_trailing_rows_of_its_predecessor(kafka, drive
     run_predecessor(400, row_count=1)
     (tmp_path / "job.sql").write_text(AFTER + format_job("next"))
     run_lockstep(tmp_path, *preview)
+
+
+@pytest.mark.parametrize("has_unread_record", [True, False])
+def test_a_watermark_without_a_known_delay_decides_which_records_are_late(has_unread_record, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+
+    def cap_watermark(sql):
+        return sql.replace("AS ts - INTERVAL '1'", "AS LEAST(ts, TO_TIMESTAMP_LTZ(received_ms, 3)) - INTERVAL '30'")
+
+    topic.produce_seconds(range(33))
+    run_in_sequence(tmp_path, 0, UNTIL + cap_watermark(format_windows(topic, "first")))
+    # Only a record after second 59 makes the straggler late.
+    topic.produce_seconds([*range(33, 58), 25, *range(58, 70)] if has_unread_record else [*range(33, 70), 25])
+    sql = AFTER + format_windows(topic, "next")
+    assert "'received_ms'" in run_in_sequence(tmp_path, 1, sql.replace("received_ms BIGINT, ", ""), REFUSED_STATUS)
+    reordered_sql = sql.replace("received_ms BIGINT, ", "").replace("k STRING, ", "received_ms BIGINT, k STRING, ")
+    if has_unread_record:
+        for successor_sql in (cap_watermark(sql), reordered_sql):
+            assert "unread record at offset 58" in run_in_sequence(tmp_path, 1, successor_sql, REFUSED_STATUS)
+    else:
+        run_in_sequence(tmp_path, 1, reordered_sql)
+        assert read_totals(tmp_path, "next") == dict.fromkeys(range(30, 70, 10), 10)
