@@ -60,12 +60,27 @@ bool StartsAtEnd(const OutputBranch& earlier, const OutputBranch& current) {
          });
 }
 
-// Whether `current` has gained, since `earlier`, a column that `other` has written from other positions.
+// Returns what `earlier` has written to the sink column with `index` in `current`, or nullptr if that column is new. A
+// column continues the one of its name, or else the one at its index if that name is gone.
+const std::string* FindEarlierColumn(const OutputBranch& earlier, const OutputBranch& current, size_t index) {
+  const std::vector<std::string>& names = earlier.column_names;
+  const auto named = std::ranges::find(names, current.column_names[index]);
+  if (named != names.end()) return &earlier.column_fingerprints.at(named - names.begin());
+  const bool is_renamed = index < names.size() && std::ranges::count(current.column_names, names[index]) == 0;
+  return is_renamed ? &earlier.column_fingerprints.at(index) : nullptr;
+}
+
+// Whether `current` has changed, since `earlier`, a column to what `other` has written there from other positions.
 bool TakesOverColumn(const OutputBranch& current, const OutputBranch& earlier, const OutputBranch& other) {
-  return !StartsAtEnd(other, current) && std::ranges::any_of(current.column_fingerprints, [&](const auto& column) {
-    return std::ranges::count(earlier.column_fingerprints, column) == 0 &&
-           std::ranges::count(other.column_fingerprints, column) != 0;
-  });
+  if (StartsAtEnd(other, current)) return false;
+  for (size_t index = 0; index < current.column_names.size(); ++index) {
+    const std::string& column = current.column_fingerprints.at(index);
+    const std::string* own_column = FindEarlierColumn(earlier, current, index);
+    const std::string* other_column = FindEarlierColumn(other, current, index);
+    if (other_column != nullptr && *other_column == column && (own_column == nullptr || *own_column != column))
+      return true;
+  }
+  return false;
 }
 
 void ApplyStatelessOperator(const LogicalNode& node, OutputBranch& branch) {
@@ -84,6 +99,28 @@ void ApplyStatelessOperator(const LogicalNode& node, OutputBranch& branch) {
     const WindowSpec& window = assign->window;
     branch.selection_fingerprint = selection.Add(window.kind, window.size, window.step, window.offset).Finish();
     columns.insert(columns.end(), {"window_start", "window_end", "window_time"});
+  }
+}
+
+void AppendNodeBranches(const LogicalNode& node, const TablePositionList& positions, const OutputBranch& prototype,
+                        OutputBranches& branches) {
+  const auto* scan = std::get_if<ScanNode>(&node.operation);
+  if (scan == nullptr && !IsStateful(node)) {
+    const size_t first_index = branches.size();
+    for (const LogicalNodePtr& input : node.inputs) AppendNodeBranches(*input, positions, prototype, branches);
+    for (OutputBranch& branch : std::span(branches).subspan(first_index)) ApplyStatelessOperator(node, branch);
+    return;
+  }
+  OutputBranch& branch = branches.emplace_back(prototype);
+  for (const auto& [table_index, table] : ListScannedTables(node)) {
+    const auto entry = std::ranges::find(positions, table_index, &proto::TablePositions::table_index);
+    LOCKSTEP_CHECK(entry != positions.end(), "the query has no positions in table '{}'", table->name);
+    branch.tables.push_back(*entry);
+  }
+  branch.selection_fingerprint = scan != nullptr ? "scan" : ComputeStateFingerprint(node);
+  for (size_t index = 0; index < node.schema.size(); ++index) {
+    branch.column_fingerprints.push_back(scan != nullptr ? ComputeFieldFingerprint(*scan->table, scan->fields.at(index))
+                                                         : FingerprintBuilder("output").Add(index).Finish());
   }
 }
 
@@ -125,30 +162,17 @@ TablePositionList ListQueryPositions(const proto::Manifest& checkpoint, const pr
   return tables;
 }
 
-void AppendOutputBranches(const LogicalNode* root, const TablePositionList& positions, const OutputBranch& prototype,
+void AppendOutputBranches(const Query* query, const TablePositionList& positions, OutputBranch prototype,
                           OutputBranches& branches) {
-  if (root == nullptr) {
+  if (query == nullptr) {
     for (const proto::TablePositions& table : positions) branches.emplace_back(prototype).tables = {table};
     return;
   }
-  const auto* scan = std::get_if<ScanNode>(&root->operation);
-  if (scan == nullptr && !IsStateful(*root)) {
-    const size_t first_index = branches.size();
-    for (const LogicalNodePtr& input : root->inputs) AppendOutputBranches(input.get(), positions, prototype, branches);
-    for (OutputBranch& branch : std::span(branches).subspan(first_index)) ApplyStatelessOperator(*root, branch);
-    return;
+  for (const auto& column : query->sink->physical_columns) prototype.column_names.push_back(column.name);
+  for (const MetadataColumn& column : query->sink->metadata_columns) {
+    if (!column.is_virtual) prototype.column_names.push_back(column.name);
   }
-  OutputBranch& branch = branches.emplace_back(prototype);
-  for (const auto& [table_index, table] : ListScannedTables(*root)) {
-    const auto entry = std::ranges::find(positions, table_index, &proto::TablePositions::table_index);
-    LOCKSTEP_CHECK(entry != positions.end(), "the query has no positions in table '{}'", table->name);
-    branch.tables.push_back(*entry);
-  }
-  branch.selection_fingerprint = scan != nullptr ? "scan" : ComputeStateFingerprint(*root);
-  for (size_t index = 0; index < root->schema.size(); ++index) {
-    branch.column_fingerprints.push_back(scan != nullptr ? ComputeFieldFingerprint(*scan->table, scan->fields.at(index))
-                                                         : FingerprintBuilder("output").Add(index).Finish());
-  }
+  AppendNodeBranches(*query->unfiltered_root, positions, prototype, branches);
 }
 
 void EraseContinuedBranches(OutputBranches& earlier, OutputBranches& current) {

@@ -21,7 +21,8 @@ struct OutputBranch {
   std::vector<proto::TablePositions> tables;
   std::string selection_fingerprint;  // Of what decides which records have rows. Empty if that is unknown.
   std::vector<std::string> column_fingerprints;
-  const Query* query = nullptr;  // Only after the change.
+  std::vector<std::string> column_names;  // Of its sink.
+  const Query* query = nullptr;           // Only after the change.
   // Before the change: it ends with an announced gap, or has ended earlier, so only its repetition is an error.
   bool may_leave_gap = false;
 };
@@ -36,8 +37,8 @@ proto::TablePositions EncodeTablePositions(const proto::PlanIdentity::Table& tab
 TablePositionList ListQueryPositions(const proto::Manifest& checkpoint, const proto::PlanIdentity& identity,
                                      const proto::PlanIdentity::Query& query);
 
-// Appends the branches of a query, whose tables have `positions`. `root` is nullptr if its plan is not stored.
-void AppendOutputBranches(const LogicalNode* root, const TablePositionList& positions, const OutputBranch& prototype,
+// Appends the branches of a query, whose tables have `positions`. `query` is nullptr if its plan is not stored.
+void AppendOutputBranches(const Query* query, const TablePositionList& positions, OutputBranch prototype,
                           OutputBranches& branches);
 
 // Erases the pairs of branches that select the same records at the same positions.

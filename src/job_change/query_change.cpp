@@ -599,10 +599,9 @@ class QueryChanges {
             !HasDestination(sink_index, GetTable(saved_, query.sink_index()))) {
           continue;
         }
-        AppendOutputBranches(
-            saved_plan.queries.empty() ? nullptr : saved_plan.queries.at(saved_index).unfiltered_root.get(),
-            ListQueryPositions(checkpoint_, saved_, query),
-            {.may_leave_gap = query.is_stateful() && IsRemoved(saved_index)}, earlier);
+        AppendOutputBranches(saved_plan.queries.empty() ? nullptr : &saved_plan.queries.at(saved_index),
+                             ListQueryPositions(checkpoint_, saved_, query),
+                             {.may_leave_gap = query.is_stateful() && IsRemoved(saved_index)}, earlier);
       }
       CheckChangedBranches(sink_index, std::move(earlier));
     }
@@ -619,8 +618,7 @@ class QueryChanges {
           !HasDestination(sink_index, GetTable(current_, query.sink->table_index))) {
         continue;
       }
-      AppendOutputBranches(query.unfiltered_root.get(),
-                           ListQueryPositions(manifest_, current_, current_.queries(index)), {.query = &query},
+      AppendOutputBranches(&query, ListQueryPositions(manifest_, current_, current_.queries(index)), {.query = &query},
                            current);
     }
     EraseContinuedBranches(earlier, current);
@@ -639,7 +637,7 @@ class QueryChanges {
       proto::RemovedQuery& removed = *spec_.mutable_removed_queries(index);
       if (!HasDestinationOf(sink_index, removed)) continue;
       if (index < manifest_.spec().removed_queries_size() || removed.is_stateful()) {
-        AppendOutputBranches(/*root=*/nullptr, removed.tables(), {.may_leave_gap = true}, ended);
+        AppendOutputBranches(/*query=*/nullptr, removed.tables(), {.may_leave_gap = true}, ended);
       } else {
         // Later edits are compared only with the tables in which a branch has ended.
         EraseIf(*removed.mutable_tables(),

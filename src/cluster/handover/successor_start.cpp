@@ -8,6 +8,7 @@
 #include "connectors/log_partition.h"
 #include "connectors/source_offsets.h"
 #include "job_change/output_branches.h"
+#include "plan/result_bounds.h"
 
 namespace lockstep {
 namespace {
@@ -66,21 +67,23 @@ void CheckBranchesContinue(const proto::Manifest& predecessor, const PhysicalPla
   const SourceOffsets& offsets = *plan.connectors.sources.begin()->second->GetOffsets();
   std::map<std::string, OutputBranches> earlier;  // By sink name, as is the next.
   std::map<std::string, OutputBranches> current;
-  for (int index = 0; index < identity.queries_size(); ++index) {
-    const Query& query = stored_plan.queries.at(index);
-    if (identity.queries(index).is_stateful()) continue;
+  for (const Query& query : plan.logical_plan.queries)
+    AppendOutputBranches(&query, starts, {.query = &query}, current[query.sink->declared_name]);
+  for (const Query& query : stored_plan.queries) {
+    // No row of a stateless query continues the aggregates of a sink that is gone.
+    if (!EmitsRowsAtOnce(*query.root) && !current.contains(query.sink->declared_name)) continue;
     TablePositionList ends;
     for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
       const std::vector<PartitionInfo> partitions = ListRemainingPartitions(predecessor, table_index, offsets);
       *ends.Add() = EncodeStartOffsets(GetTable(identity, table_index), partitions, partitions);
     }
     OutputBranches& branches = earlier[query.sink->declared_name];
-    AppendOutputBranches(query.unfiltered_root.get(), ends, {}, branches);
+    AppendOutputBranches(&query, ends, {}, branches);
     // The jobs number their tables independently.
-    for (OutputBranch& branch : branches) branch.tables.front().set_table_index(-1);
+    for (OutputBranch& branch : branches) {
+      for (proto::TablePositions& table : branch.tables) table.set_table_index(-1);
+    }
   }
-  for (const Query& query : plan.logical_plan.queries)
-    AppendOutputBranches(query.unfiltered_root.get(), starts, {.query = &query}, current[query.sink->declared_name]);
 
   // Rows can also move between two sinks if one job lacks either, since it may be renamed, merged or split.
   std::vector<std::pair<OutputBranches*, OutputBranches*>> related_sinks;

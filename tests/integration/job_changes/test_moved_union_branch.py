@@ -8,7 +8,7 @@ import subprocess
 import pytest
 from background_process import RunningJob
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages
-from lockstep_command import BINARY, REFUSED_STATUS, read_committed_rows
+from lockstep_command import BINARY, REFUSED_STATUS, read_committed_rows, run_lockstep
 
 END_OPTIONS = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:6"}
 
@@ -144,3 +144,42 @@ def test_an_accepted_rewrite_of_the_branches_counts_each_record_once(branches, k
         assert is_accepted([first, ("also_copied", *second[1:])], separator)
         assert is_accepted([(*first[:2], 1000), (*second[:2], 2000)], separator)
         assert is_accepted([first, (second[0], [1, 2], second[2])], separator)
+
+
+def start_lagging_job(kafka, driver, directory, queries):
+    """Reads `events` up to offset 10 and `copied` up to 6. Returns a function that rewrites the job."""
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    driver.produce(topic, make_messages(range(10)))
+
+    def write_job(queries, columns="id INT, other_id INT"):
+        (directory / "job.sql").write_text(
+            declare_table("events", source)
+            + declare_table("copied", source | END_OPTIONS)
+            + declare_table("results", FILE_SINK).replace("id INT", columns)
+            + declare_table("all_ids", FILE_SINK | {"path": "output/all_ids"})
+            + "INSERT INTO all_ids SELECT id FROM events UNION ALL SELECT id FROM copied;\n"
+            + f"INSERT INTO results {' UNION ALL '.join(queries)};\n"
+        )
+
+    write_job(queries)
+    run_until_row_count(directory, 16)
+    return write_job
+
+
+def preview_edit(directory, expected_status):
+    return run_lockstep(directory, "run", "job.sql", "--dry-run", expected_status=expected_status).stderr
+
+
+def test_only_an_existing_sink_column_can_be_taken_over(kafka, driver, tmp_path):
+    write_job = start_lagging_job(kafka, driver, tmp_path, ["SELECT id, 0 FROM events", "SELECT 0, -id FROM copied"])
+    for columns, event_values, copied_values, expected_status in [
+        ("id INT, other_id INT, added INT", "id, 0, -id", "0, -id, id", 0),
+        ("added INT, id INT, other_id INT", "0, id, 0", "id, 0, -id", 0),
+        ("other_id INT, id INT", "0, id", "-id, 0", 0),
+        ("other_id INT, id INT", "-id, 0", "0, id", REFUSED_STATUS),
+        ("added INT, id INT, other_id INT", "1, 0, -id", "1, id, 0", REFUSED_STATUS),
+        ("renamed INT, also_renamed INT", "0, -id", "id, 0", REFUSED_STATUS),
+    ]:
+        write_job([f"SELECT {event_values} FROM events", f"SELECT {copied_values} FROM copied"], columns)
+        assert ("records in 'results'" in preview_edit(tmp_path, expected_status)) == (expected_status != 0)

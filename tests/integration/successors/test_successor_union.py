@@ -8,6 +8,11 @@ from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 
 EVEN_IDS = "SELECT id FROM recent WHERE MOD(id, 2) = 0"
 ODD_IDS = "SELECT id FROM settled WHERE MOD(id, 2) = 1"
+TIMED_COLUMNS = "id INT, ts AS TO_TIMESTAMP_LTZ(id, 0), WATERMARK FOR ts AS ts"
+
+
+def read_ids(directory):
+    return sorted(json.loads(row)["id"] for rows in read_committed_rows(directory / "output").values() for row in rows)
 
 
 def declare_table(name, options):
@@ -37,30 +42,20 @@ def test_each_table_of_a_union_continues_at_its_own_end(united_sink, kafka, driv
     assert sorted(ids) == sorted([*range(0, 20, 2), *range(1, 16, 2)])
 
 
-@pytest.mark.parametrize(
-    "queries",
-    [
-        pytest.param({"ids": "SELECT id FROM recent"}, id="merged"),
-        pytest.param({"renamed": "SELECT id FROM settled"}, id="merged_and_renamed"),
-        pytest.param(
-            {"ids": f"{EVEN_IDS.replace('recent', 'settled')} UNION ALL {ODD_IDS.replace('settled', 'recent')}"},
-            id="exchanged",
-        ),
-    ],
-)
-def test_a_branch_moves_to_another_table_only_after_equal_ends(queries, kafka, driver, tmp_path):
+@pytest.fixture
+def run_queries(kafka, driver, tmp_path):
     topic = create_topic(driver)
     source = get_table_options(kafka, topic)
     driver.produce(topic, make_messages(range(20)))
 
-    def run_queries(run_number, queries, end_offsets, expected_status=0):
+    def run_successor(run_number, queries, end_offsets, expected_status=0):
         sql = ""
         for table, offset in zip(("recent", "settled"), end_offsets, strict=True):
             end = {
                 "scan.bounded.mode": "specific-offsets",
                 "scan.bounded.specific-offsets": f"partition:0,offset:{offset}",
             }
-            sql += declare_table(table, source | end)
+            sql += declare_table(table, source | end).replace("id INT", TIMED_COLUMNS)
         for sink, query in queries.items():
             sql += declare_table(sink, FILE_SINK | {"path": f"output/{sink}-{run_number}"})
             sql += f"INSERT INTO {sink} {query};\n"
@@ -72,10 +67,39 @@ def test_a_branch_moves_to_another_table_only_after_equal_ends(queries, kafka, d
         ]
         return run_lockstep(tmp_path, "run", "job.sql", *options, expected_status=expected_status, timeout=60).stderr
 
+    return run_successor
+
+
+@pytest.mark.parametrize(
+    "queries",
+    [
+        pytest.param({"ids": "SELECT id FROM recent"}, id="merged"),
+        pytest.param({"renamed": "SELECT id FROM settled"}, id="merged_and_renamed"),
+        pytest.param(
+            {"ids": f"{EVEN_IDS.replace('recent', 'settled')} UNION ALL {ODD_IDS.replace('settled', 'recent')}"},
+            id="exchanged",
+        ),
+    ],
+)
+def test_a_branch_moves_to_another_table_only_after_equal_ends(queries, run_queries, tmp_path):
     union = {"ids": f"{EVEN_IDS} UNION ALL {ODD_IDS}"}
     run_queries(0, union, (10, 6))
     assert "the same end offsets" in run_queries(1, queries, (20, 20), REFUSED_STATUS)
     run_queries(1, union, (12, 12))
     run_queries(2, queries, (20, 20))
-    ids = [json.loads(row)["id"] for rows in read_committed_rows(tmp_path / "output").values() for row in rows]
-    assert sorted(ids) == list(range(20))
+    assert read_ids(tmp_path) == list(range(20))
+
+
+@pytest.mark.parametrize("end_offsets", [(10, 6), (6, 10), (10, 10)], ids=["repeated", "lost", "equal"])
+def test_a_stateful_branch_is_taken_over_only_after_equal_ends(end_offsets, run_queries, tmp_path):
+    unique_even_ids = (
+        "SELECT id FROM (SELECT id, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS row_num FROM recent "
+        "WHERE MOD(id, 2) = 0) WHERE row_num = 1"
+    )
+    run_queries(0, {"ids": f"{unique_even_ids} UNION ALL {ODD_IDS}"}, end_offsets)
+    merged = {"ids": "SELECT id FROM settled"}
+    if end_offsets[0] == end_offsets[1]:
+        run_queries(1, merged, (20, 20))
+        assert read_ids(tmp_path) == list(range(20))
+    else:
+        assert "records in 'ids'" in run_queries(1, merged, (20, 20), REFUSED_STATUS)
