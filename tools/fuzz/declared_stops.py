@@ -44,6 +44,7 @@ REASONS = {
     "may remove the join": "outer join on whose padded input no output depends",
     "for unique and removes it": "aggregation by a key that Flink takes for unique",
     "for an event time, and so runs": "column that is a time attribute only in Flink",
+    "UNNEST of a constant": "UNNEST of a constant",
     "may make no difference": "removable condition on a window bound",
 }
 

@@ -108,7 +108,10 @@ ExpressionPtr BindFromNumberText(const FunctionCall& call, const DataType& type)
   if (call.name != "CAST" || FindPrintedNumber(*call.arguments[0]) == nullptr) return nullptr;
   if (type.kind == TypeKind::kDecimal) {
     const auto parse = [precision = type.precision, scale = type.scale](std::string_view text) {
-      return ParseDecimalText(text, precision, scale);
+      // Unlike a parsed text, a number that rounds up to another digit overflows.
+      const std::optional<Int128> value = ParseDecimalText(text, precision, scale);
+      const Int128 limit = GetPowerOfTen(precision);
+      return value && *value > -limit && *value < limit ? value : std::nullopt;
     };
     return call.Bind(type, parse, kCanFail);
   }

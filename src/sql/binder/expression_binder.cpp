@@ -145,7 +145,7 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
     result->original_literal = nullptr;
     result->call_location = syntax.location;
     if (name == "IFNULL" && arguments[0]->is_not_null && !IsLiteral(*arguments[1]))
-      result->omitted_fallback = MakeLiteral({}, result->type);
+      result->omitted_fallback = arguments[1];
     if (const UndeclaredNull::Cause cause = FindUndeclaredNullCause(name, arguments);
         cause != UndeclaredNull::Cause::kNone && result->literal.IsNull()) {
       result->undeclared_null = {.cause = cause, .location = syntax.location};

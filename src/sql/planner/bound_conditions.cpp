@@ -68,7 +68,18 @@ RelationPtr FoldRelation(const RelationPtr& relation, bool is_above_window) {
     const ExpressionPtr original = std::exchange(value, FoldConditions(value, relation->inputs[0]->columns));
     has_changed |= value != original;
   };
-  if (auto* aggregate = std::get_if<AggregateRelation>(&operation)) std::ranges::for_each(aggregate->keys, fold);
+  if (auto* aggregate = std::get_if<AggregateRelation>(&operation); aggregate != nullptr && is_above_window) {
+    std::ranges::for_each(aggregate->keys, fold);
+    // COUNT only tests its argument for NULL.
+    for (AggregateTerm& term : aggregate->terms) {
+      if (term.function != AggregateFunction::kCount || term.is_distinct || !term.argument ||
+          !IsDeclaredNotNull(*term.argument, relation->inputs[0]->columns) ||
+          FindReadWindow(*term.argument, *relation->inputs[0]) == nullptr)
+        continue;
+      term.argument = nullptr;
+      has_changed = true;
+    }
+  }
   if (auto* project = std::get_if<ProjectRelation>(&operation)) std::ranges::for_each(project->expressions, fold);
   auto* filter = std::get_if<FilterRelation>(&operation);
   if (filter != nullptr) std::ranges::for_each(filter->conjuncts, fold);

@@ -58,12 +58,9 @@ bool HasOnlyFalseSelfComparisons(const ExpressionPtr& condition, bool is_asserte
   });
 }
 
-// Whether Flink removes `filter` over `input` before it moves any other.
-bool IsAlwaysTrue(const FilterRelation& filter, const Relation& input) {
-  return std::ranges::all_of(filter.conjuncts, [&](const ExpressionPtr& conjunct) {
-    return IsTrueLiteral(*conjunct) ||
-           (conjunct->function_name == "IS NOT NULL" && IsDeclaredNotNull(*conjunct->arguments[0], input.columns));
-  });
+// Whether `filter` over `input` depends on no column, so that Flink removes it before it moves any other.
+bool IsConstantFilter(const FilterRelation& filter, const Relation& input) {
+  return DependenceProver().FindRequiredColumns({MakeCondition(filter.conjuncts)}, {input.columns}).empty();
 }
 
 // Whether a rule of Flink moves one of `conjuncts` into the operator below the projections at the top of `relation`.
@@ -75,9 +72,11 @@ bool MovesIntoOperator(Expressions conjuncts, const Relation& relation) {
     return MovesIntoOperator(std::move(conjuncts), *relation.inputs[0]);
   }
   if (const auto* filter = std::get_if<FilterRelation>(&operation))
-    return !IsAlwaysTrue(*filter, relation) || MovesIntoOperator(std::move(conjuncts), *relation.inputs[0]);
+    return !IsConstantFilter(*filter, relation) || MovesIntoOperator(std::move(conjuncts), *relation.inputs[0]);
   if (const auto* aggregate = std::get_if<AggregateRelation>(&operation))
     return !ExtractConjuncts(conjuncts, static_cast<int>(aggregate->keys.size())).empty();
+  if (const auto* unnest = std::get_if<UnnestRelation>(&operation))
+    return !ExtractConjuncts(conjuncts, unnest->arrays.front()->column_index).empty();
   if (const auto* join = std::get_if<JoinRelation>(&operation); join != nullptr && !join->temporal) {
     const JoinFilters filters =
         DistributeJoinFilters({.type = join->type}, conjuncts, relation.inputs[0]->column_count());
@@ -258,6 +257,16 @@ bool ApplyRankBound(const Expression& conjunct, int rank_column, RankRelation& r
   return true;
 }
 
+// Whether `condition` only compares `column` with literals. Flink merges all such conditions into one range.
+bool IsRangeOf(const Expression& condition, int column) {
+  const std::string& name = condition.function_name;
+  const bool is_connective = name == "AND" || name == "OR" || name == "NOT";
+  return (is_connective || name == "IN" || IsComparison(condition)) &&
+         std::ranges::all_of(condition.arguments, [&](const ExpressionPtr& operand) {
+           return is_connective ? IsRangeOf(*operand, column) : IsLiteral(*operand) || operand->column_index == column;
+         });
+}
+
 // Whether a predicate in `value` has `column`, or a cast of it, as an operand.
 bool ComparesColumn(const ExpressionPtr& value, int column) {
   return std::ranges::any_of(value->arguments, [&](const ExpressionPtr& argument) {
@@ -292,9 +301,9 @@ class FilterPusher {
 
   RelationPtr operator()(const FilterRelation& filter) const {
     MarkFilteredLookups(conjuncts_, filter);
-    if (!IsAlwaysTrue(filter, *relation_)) {
-      for (ExpressionPtr& conjunct : conjuncts_) conjunct = SimplifyAliasComparisons(conjunct, *relation_->inputs[0]);
-    }
+    Expressions simplified = conjuncts_;
+    for (ExpressionPtr& conjunct : simplified) conjunct = SimplifyAliasComparisons(conjunct, *relation_->inputs[0]);
+    if (simplified != conjuncts_ && !IsConstantFilter(filter, *relation_)) conjuncts_ = std::move(simplified);
     conjuncts_.insert(conjuncts_.begin(), filter.conjuncts.begin(), filter.conjuncts.end());
     conjuncts_ = SplitOperands(CombineOperands(conjuncts_, "AND"), "AND");
     return PushConjuncts(relation_->inputs[0], std::exchange(conjuncts_, {}), propagation_);
@@ -353,13 +362,9 @@ class FilterPusher {
     std::erase_if(conjuncts_, [&](const ExpressionPtr& conjunct) {
       return ApplyRankBound(*conjunct, relation_->column_count() - 1, rank, relation_->location);
     });
-    // Flink merges `<> 0` into the range.
     const auto excludes_zero = [&](const ExpressionPtr& conjunct) {
-      const auto is_number_or_zero = [&](const ExpressionPtr& operand) {
-        const auto* number = std::get_if<int64_t>(&operand->literal.data);
-        return operand->column_index == relation_->column_count() - 1 || (number != nullptr && *number == 0);
-      };
-      return conjunct->function_name == "<>" && std::ranges::all_of(conjunct->arguments, is_number_or_zero);
+      return IsRangeOf(*conjunct, relation_->column_count() - 1) &&
+             IsNeverTrue(ReplaceColumns(conjunct, [](const Expression& /*number*/) { return MakeBigIntLiteral(0); }));
     };
     if (std::ranges::any_of(conjuncts_, excludes_zero)) rank.starts_below_one = false;
     // Flink may find a bound in such a condition, and then runs a Top-N instead of an OVER aggregate.

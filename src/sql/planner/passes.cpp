@@ -15,6 +15,7 @@
 #include "sql/planner/rewrites.h"
 #include "sql/planner/selected_nulls.h"
 #include "sql/planner/sink_key.h"
+#include "sql/planner/surrogate_uses.h"
 #include "sql/refusals/refusal_rules.h"
 #include "sql/relation/relation_verification.h"
 #include "sql/relation/undeclared_nulls.h"
@@ -99,6 +100,11 @@ void AddRefusals(QueryState& state) {
 template <auto kFindRefusals>
 void AddRewrittenRefusals(QueryState& state) {
   std::ranges::move(kFindRefusals(*state.relation), std::back_inserter(state.query.refusals));
+}
+
+void AddConstantUnnestRefusals(QueryState& state) {
+  std::ranges::move(FindConstantUnnest(state.input.relation, ReadStateTtl(state.settings) != 0),
+                    std::back_inserter(state.query.refusals));
 }
 
 void AddUnusedOverRefusals(QueryState& state) {
@@ -187,12 +193,15 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"FindUndeclaredDecimalNulls", AddRefusals<FindUndeclaredDecimalNulls>},
     {"FindConstantBoundTests", AddRefusals<FindConstantBoundTests>},
     {"FindAvroMapOrderUses", AddRefusals<FindAvroMapOrderUses>},
+    {"FindConstantUnnest", AddConstantUnnestRefusals},
+    {"FindOmittedBoundUses", AddRefusals<FindOmittedBoundUses>},
     {"FindLostFormatMetadata", AddRefusals<FindLostFormatMetadata>},
     {"ReduceFilteredJsonCases", RewriteRelation<ReduceFilteredJsonCases>},
     {"PushFilters", RewriteRelation<PushFilters>},
     {"FoldBoundConditions", RewriteRelation<FoldBoundConditions>},
     {"ReduceConstants", RewriteRelation<ReduceConstants>},
     {"ChargeJobSize", [](QueryState& state) { state.charge_size(state.relation->size); }},
+    {"FindFractionalRankBounds", AddRewrittenRefusals<FindFractionalRankBounds>},
     {"FindUnusedOverCalls", AddUnusedOverRefusals},
     {"PruneColumnsBeforeReduction", PruneUnusedColumns<PruningPhase::kBeforeReduction>},
     {"FindRemovableBoundUses", AddRewrittenRefusals<FindRemovableBoundUses>},
@@ -231,7 +240,10 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"ReplaceKeyAverages", RewriteRoot<ReplaceKeyAverages>},
     {"RestrictWindowEnds", ApplyWindowEndBounds},
     {"CheckSurrogateUses",
-     [](QueryState& state) { state.query.root = CheckSurrogateUses(state.query.root, state.query.sink.get()); }},
+     [](QueryState& state) {
+       state.query.root =
+           CheckSurrogateUses(state.query.root, state.query.sink.get(), CollectCallsBelowRanks(*state.input.relation));
+     }},
 });
 
 void VerifyQueryState(const QueryState& state, std::string_view producer) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "sql/relation/relation.h"
@@ -91,10 +92,13 @@ LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root);
 // Returns a refusal for each join whose condition would need such a guard.
 std::vector<Refusal> FindUnguardedJoinOverflows(const LogicalNodePtr& root);
 
+using CallLocations = std::set<std::pair<int, int>>;  // The line and the column of each Expression::call_location.
+
 // Fails the job at a record whose unpaired surrogate, which Lockstep takes for '?', can change a value before the first
 // exchange, or the text that `root` writes to `sink`. Where Flink's value is known, it computes that instead.
-// It renames no state.
-LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinition* sink = nullptr);
+// It renames no state. In Flink, the results of `serialized_calls` pass an exchange.
+LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& root, const TableDefinition* sink = nullptr,
+                                  const CallLocations& serialized_calls = {});
 
 // Applies AggregateCall::key_replacement to the result of GuardResultOverflows. If the replacement is unknown or would
 // change the name of a state, the job fails at an average that differs from its key.

@@ -285,7 +285,8 @@ LogicalNodePtr ComputeFromSubstitutes(const LogicalNodePtr& root, const TableDef
 
 }  // namespace
 
-LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& original_root, const TableDefinition* sink) {
+LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& original_root, const TableDefinition* sink,
+                                  const CallLocations& serialized_calls) {
   const LogicalNodePtr root = sink != nullptr ? ComputeFromSubstitutes(original_root, *sink) : original_root;
   std::vector<CheckedValue> values;
   if (sink != nullptr && UsesOnlyJson(*sink) && ReadsJsonObjects(*root) && ComputesCheckedString(root)) {
@@ -294,7 +295,7 @@ LogicalNodePtr CheckSurrogateUses(const LogicalNodePtr& original_root, const Tab
       if (ContainsString(column->type)) values.push_back({column, nullptr, Requirement::kSameText});
     }
   }
-  return SelectHalfPairRules(AddChecksBelow(root, /*feeds_state=*/false, std::move(values)), sink);
+  return SelectHalfPairRules(AddChecksBelow(root, /*feeds_state=*/false, std::move(values)), sink, serialized_calls);
 }
 
 }  // namespace lockstep

@@ -34,9 +34,18 @@ Refusals FindAvroMapOrderUses(const Relation& query);
 // A table of 'debezium-json' whose format's metadata Flink reads as NULL.
 Refusals FindLostFormatMetadata(const Relation& query);
 
+// UNNEST of a constant with a TTL, a PRIMARY KEY, or an operator above it that depends on the order or time of rows.
+Refusals FindConstantUnnest(const RelationPtr& query, bool has_state_ttl);
+
+// An IFNULL whose fallback only Flink reads, if that may be a window bound and the aggregate depends on slicing.
+Refusals FindOmittedBoundUses(const Relation& query);
+
 // A call with OVER, such as an unbounded ROW_NUMBER, on which no output depends, unless both planners remove it.
 // `filtered_query` is `query` after PushFilters.
 Refusals FindUnusedOverCalls(const Relation& query, const Relation& filtered_query);
+
+// A comparison of a ROW_NUMBER with a number that is no integer, after PushFilters.
+Refusals FindFractionalRankBounds(const Relation& query);
 
 // The next three rules read the query after its filters have moved and its columns have been pruned.
 

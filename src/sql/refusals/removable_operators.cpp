@@ -23,9 +23,21 @@ std::set<int> SelectColumnRange(const std::set<int>& columns, int begin, int end
   return selected_columns;
 }
 
+bool IsNeutralNumber(const ExpressionPtr& value) {
+  if (!IsLiteral(*value) || !value->type.IsNumeric() || value->literal.IsNull()) return false;
+  const auto number = EvaluateConstant(MakeCast(value, {TypeKind::kDouble}), {}).Get<double>();
+  return number == 0 || number == 1;
+}
+
+// Adds the columns to which Flink may simplify `value`.
 void InsertPlainColumn(const ExpressionPtr& value, std::set<int>& columns) {
-  const ExpressionPtr materialized = FindMaterializedColumn(*value);
-  if (materialized || IsColumn(*value)) columns.insert((materialized ? materialized : value)->column_index);
+  if (IsColumn(*value)) columns.insert(value->column_index);
+  const std::string& name = value->function_name;
+  const bool is_arithmetic = name == "+" || name == "-" || name == "*" || name == "/";
+  if (name != "CASE" && name != "COALESCE" &&
+      !(is_arithmetic && std::ranges::any_of(value->arguments, IsNeutralNumber)))
+    return;
+  for (const ExpressionPtr& operand : value->arguments) InsertPlainColumn(operand, columns);
 }
 
 // Returns the columns of both inputs that the join equates with a value of the other.
@@ -213,21 +225,29 @@ Refusals FindRemovableJoins(const Relation& query) {
 }
 
 Refusals FindRemovableAggregates(const Relation& query) {
+  const auto find_rewrite = [](const Relation& relation) -> std::string {
+    const auto* aggregate = std::get_if<AggregateRelation>(&relation.operation);
+    if (aggregate == nullptr || aggregate->legacy_time) return "";
+    std::set<int> key_columns;
+    for (const ExpressionPtr& key : aggregate->keys) InsertPlainColumn(key, key_columns);
+    return FindUniqueness(*relation.inputs[0], key_columns).rewrite;
+  };
   Refusals refusals;
-  for (const RelationPtr& input : query.inputs)
-    std::ranges::move(FindRemovableAggregates(*input), std::back_inserter(refusals));
-  const auto* aggregate = std::get_if<AggregateRelation>(&query.operation);
-  if (aggregate == nullptr || aggregate->legacy_time || aggregate->terms.empty() ||
-      !std::ranges::all_of(aggregate->terms, &AggregateTerm::IsIdentityForOneRow)) {
-    return refusals;
-  }
-  std::set<int> key_columns;
-  for (const ExpressionPtr& key : aggregate->keys) InsertPlainColumn(key, key_columns);
-  if (const std::string rewrite = FindUniqueness(*query.inputs[0], key_columns).rewrite; !rewrite.empty()) {
-    refusals.push_back({query.location, fmt::format("Flink takes the keys of this aggregation for unique and removes "
-                                                    "it, so a key that repeats has the values of its last row; {}",
-                                                    rewrite)});
-  }
+  const auto check_outputs = [&](const Relation& relation, const std::set<int>& columns) {
+    const auto& aggregate = std::get<AggregateRelation>(relation.operation);
+    const auto key_count = static_cast<int>(aggregate.keys.size());
+    const std::set<int> terms = SelectColumnRange(columns, key_count, relation.column_count());
+    if (!refusals.empty() || std::ranges::none_of(aggregate.terms, &AggregateTerm::IsIdentityForOneRow) ||
+        !std::ranges::all_of(terms, [&](int index) { return aggregate.terms[index].IsIdentityForOneRow(); })) {
+      return;
+    }
+    refusals.push_back(
+        {relation.location, fmt::format("Flink takes the keys of this aggregation for unique and removes "
+                                        "it, so a key that repeats has the values of its last row; {}",
+                                        find_rewrite(relation))});
+  };
+  RequiredColumnTracer([&](const Relation& relation) { return !find_rewrite(relation).empty(); }, check_outputs)
+      .TraceQuery(query);
   return refusals;
 }
 

@@ -82,7 +82,34 @@ bool HasRemovableBoundUse(const Relation& relation, const Relation& window) {
   return !values.empty() && columns.lower_bound(window.inputs[0]->column_count()) == columns.end();
 }
 
+bool ReadsNotNullTimestamp(const ExpressionPtr& value) {
+  return (IsColumn(*value) && value->type.IsTimestamp() && value->constraints.is_not_null) ||
+         std::ranges::any_of(value->arguments, ReadsNotNullTimestamp);
+}
+
+bool MayOmitBound(const ExpressionPtr& value) {
+  return (value->omitted_fallback && ReadsNotNullTimestamp(value->omitted_fallback)) ||
+         std::ranges::any_of(value->arguments, MayOmitBound);
+}
+
 }  // namespace
+
+Refusals FindOmittedBoundUses(const Relation& query) {
+  for (const RelationPtr& input : query.inputs) {
+    if (Refusals refusals = FindOmittedBoundUses(*input); !refusals.empty()) return refusals;
+  }
+  const Relation* window = FindSlicingWindow(query);
+  for (const Relation* relation = &query; window != nullptr && relation != window;
+       relation = relation->inputs[0].get()) {
+    RelationOperation operation = relation->operation;
+    if (std::ranges::none_of(CollectExpressions(operation), [](const auto* value) { return MayOmitBound(*value); }))
+      continue;
+    return {{relation->location,
+             "the first argument of an IFNULL is NOT NULL, but Flink still reads a window bound in the second, which "
+             "changes the sessions or the order in which aggregates read rows; write the first argument alone"}};
+  }
+  return {};
+}
 
 Refusals FindRemovableBoundUses(const Relation& query) {
   for (const RelationPtr& input : query.inputs) {

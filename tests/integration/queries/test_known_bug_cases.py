@@ -10,6 +10,7 @@ CASES = sorted(CASES_DIRECTORY.iterdir())
 MARKS_BY_PREFIX = {
     "cut_surrogate_pair": mark_known_bug(64),
     "group_by_signed_zero": mark_known_bug(554),
+    "half_pair_beside_row_number": mark_known_bug(715),
     "idle": mark_known_bug(85),
     "implicit_cast_above_union": mark_known_bug(714),
     "number_text_to_tinyint": mark_known_bug(366),

@@ -1,0 +1,4 @@
+-- Flink removes a test of a NOT NULL column, so two aliases are equal when NULL.
+CREATE TABLE a (id INT,k INT,n INT,x INT NOT NULL,s STRING,d DOUBLE,ts TIMESTAMP(3),WATERMARK FOR ts AS ts) WITH ('connector'='filesystem','path'='input/a','format'='json');
+CREATE TABLE results (c0 INT) WITH ('connector'='filesystem','path'='output/results','format'='json');
+INSERT INTO results SELECT id FROM (SELECT id,n p,n q FROM a WHERE x IS NOT NULL OR k>0) WHERE p=q;
