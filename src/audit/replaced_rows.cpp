@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "common/bytes.h"
 #include "connectors/tombstone_attribute.h"
@@ -14,8 +15,10 @@ constexpr size_t kSortBytes = size_t{64} << 20;
 
 }  // namespace
 
-void MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, const ReplacementRule& rule,
-                          const std::vector<std::vector<bool>*>& flag_lists) {
+bool IsTombstone(std::string_view attributes) { return attributes.starts_with(kTombstoneAttribute); }
+
+KeyCounts MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, const ReplacementRule& rule,
+                               const std::vector<std::vector<bool>*>& flag_lists) {
   // The rows of a key are sorted by descending index, so these come first.
   constexpr uint64_t kLaterIndex = UINT64_MAX;
   constexpr uint64_t kConcurrentIndex = kLaterIndex - 1;
@@ -33,32 +36,43 @@ void MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, c
   if (rule.scan_concurrent_rows)
     rule.scan_concurrent_rows([&](std::string_view row) { add_row(row, kConcurrentIndex); });
 
-  std::string key;
-  std::set<std::string, std::less<>> later_key_rows;
-  std::optional<uint64_t> last_index;  // Of the key's last row that is among those.
+  struct KeyState {
+    std::string key;
+    std::set<std::string, std::less<>> later_rows;
+    std::optional<uint64_t> last_index;  // Of the key's last row that is among those.
+    bool is_removed = false;             // That row is a tombstone.
+    bool is_counted = false;
+  } state;
+  KeyCounts counts;
   std::move(sorter).Finish([&](std::string_view record) {
     ByteReader reader(record);
-    if (const std::string_view next_key = reader.ReadString(); next_key != key) {
-      key = next_key;
-      later_key_rows.clear();
-      last_index.reset();
-    }
+    if (const std::string_view key = reader.ReadString(); key != state.key) state = {.key = std::string(key)};
     const uint64_t row_index = ~__builtin_bswap64(reader.Read<uint64_t>());
     const std::string_view row = reader.remaining();
     if (row_index == kLaterIndex) {
-      later_key_rows.emplace(row);
+      state.later_rows.emplace(row);
       return;
     }
-    const auto has_later_window = [&](const std::string& later_row) { return rule.has_later_window(later_row, row); };
-    if (row_index < row_count &&
-        (last_index || (rule.has_later_window && std::ranges::any_of(later_key_rows, has_later_window)))) {
-      for (std::vector<bool>* flags : flag_lists) {
-        if (flags->at(row_index) && last_index && *last_index < row_count) flags->at(*last_index) = true;
-        flags->at(row_index) = false;
-      }
+    const bool is_tombstone = rule.is_tombstone && rule.is_tombstone(row);
+    if (!state.last_index && (state.later_rows.empty() ? is_tombstone : state.later_rows.contains(row))) {
+      state.last_index = row_index;
+      state.is_removed = is_tombstone;
     }
-    if (!last_index && later_key_rows.contains(row)) last_index = row_index;
+    const auto is_marked = [&](const std::vector<bool>* flags) { return flags->at(row_index); };
+    if (row_index >= row_count || std::ranges::none_of(flag_lists, is_marked)) return;
+    const auto count_key = [&](int64_t& count) { count += std::exchange(state.is_counted, true) ? 0 : 1; };
+    const auto has_later_window = [&](const std::string& later_row) { return rule.has_later_window(later_row, row); };
+    if (!state.last_index && !(rule.has_later_window && std::ranges::any_of(state.later_rows, has_later_window)))
+      return count_key(state.later_rows.empty() ? counts.absent_count : counts.stale_count);
+    if (state.is_removed) count_key(counts.removed_count);
+    for (std::vector<bool>* flags : flag_lists) {
+      const bool was_marked = flags->at(row_index);
+      flags->at(row_index) = false;
+      if (was_marked && !state.is_removed && state.last_index && *state.last_index < row_count)
+        flags->at(*state.last_index) = true;
+    }
   });
+  return counts;
 }
 
 void ScanLastRows(const Sink& sink, const AttributedRowConsumer& consume_last,
@@ -84,7 +98,7 @@ void ScanLastRows(const Sink& sink, const AttributedRowConsumer& consume_last,
     reader.Read<uint64_t>();
     reader.Read<uint64_t>();
     const std::string_view payload = reader.ReadString();
-    if (!reader.remaining().starts_with(kTombstoneAttribute)) consume_last(payload, reader.remaining());
+    consume_last(payload, reader.remaining());
   });
 }
 

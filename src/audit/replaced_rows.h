@@ -20,15 +20,26 @@ struct ReplacementRule {
   std::function<bool(std::string_view later_row, std::string_view row)> has_later_window;
   // Optional: the rows of other queries, any of which may follow all expected rows of its key.
   RowScanner scan_concurrent_rows;
+  // Optional, if the later rows are the last ones of all keys. A key without one then matches an expected tombstone.
+  std::function<bool(std::string_view row)> is_tombstone;
 };
 
+// The keys that have a marked row and whose later row is not among those, or is a tombstone.
+struct KeyCounts {
+  int64_t removed_count = 0;  // As expected.
+  int64_t absent_count = 0;   // They have no later row.
+  int64_t stale_count = 0;    // Their later row precedes a marked one, or is not among the expected rows.
+};
+
+bool IsTombstone(std::string_view attributes);
+
 // Each of `flag_lists` marks some of `expected_rows`. Where one of `later_rows` has the key of a marked row and follows
-// it, the mark moves to that row, or is removed if that is not among `expected_rows`.
-void MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, const ReplacementRule& rule,
-                          const std::vector<std::vector<bool>*>& flag_lists);
+// it, the mark moves to that row, or is removed if that is not among `expected_rows`, or is a tombstone.
+KeyCounts MoveMarksToLaterRows(RecordSpool& expected_rows, RecordSpool& later_rows, const ReplacementRule& rule,
+                               const std::vector<std::vector<bool>*>& flag_lists);
 
 // Reads `sink` once. Passes each row to `consume_each`, if that is set, and then the last row of each key to
-// `consume_last`, unless that row is a tombstone.
+// `consume_last`, even if it is a tombstone.
 void ScanLastRows(const Sink& sink, const AttributedRowConsumer& consume_last,
                   const AttributedRowConsumer& consume_each = nullptr);
 

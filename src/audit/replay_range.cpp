@@ -1,7 +1,10 @@
 #include "audit/replay_range.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 
+#include "audit/predecessor_trails.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/omitted_windows.h"
@@ -13,39 +16,60 @@
 namespace lockstep {
 namespace {
 
-bool PrecedesRange(const proto::Manifest& entry, const proto::Manifest& manifest, const QueryRange& range) {
-  return range.min_event_time != kMinWatermark &&
-         std::ranges::all_of(manifest.identity().queries(range.query_index).source_indexes(), [&](int table_index) {
-           return FindMaxEventTime(entry, entry.spec(), table_index).value_or(kMinWatermark) < range.min_event_time;
-         });
-}
+// Refers to an entry of the position history.
+struct EntryLocation {
+  ObjectStore* store = nullptr;
+  const proto::JobRecord* record = nullptr;
+  std::string key;
+
+  proto::Manifest ReadEntry() const { return ReadManifest(*store, key); }
+};
 
 // An outlier raises no watermark, so one that was read before `entry` can be in a row of the range.
-bool FollowsOutlierOfRange(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
-                           const proto::Manifest& entry, const QueryRange& range) {
-  const LogicalNode& root = *plan.queries[range.query_index].root;
-  for (const auto& [table_index, table] : ListScannedTables(root)) {
-    std::vector<OutlierRange> outliers;
-    try {
-      outliers = ListOutlierRanges(*table, entry.progress(),
-                                   [&](const auto& consume) { ReadAuditTrail(store, job.record, entry, consume); });
-    } catch (const PlanError&) {
-      continue;  // Their times have expired with the audit trail. At worst, a row is reported as different.
-    }
-    int64_t max_time = range.max_event_time;
-    if (!job.manifest.is_final() && !EmitsRowsAtOnce(root)) {
-      max_time =
-          std::min(max_time, FindMaxEventTime(job.manifest, job.manifest.spec(), table_index).value_or(kMaxWatermark));
-    }
-    const auto& tables = entry.identity().tables();
-    const auto saved_table = std::ranges::find(tables, table_index, &proto::PlanIdentity::Table::table_index);
-    const int64_t delay_ms = saved_table == tables.end() ? 0 : saved_table->max_watermark_delay_ms();
-    const auto is_in_range = [&](const OutlierRange& outlier) {
-      return outlier.max_watermark >= range.min_event_time - delay_ms && outlier.min_watermark <= max_time;
-    };
-    if (std::ranges::any_of(outliers, is_in_range)) return true;
+bool FollowsOutlierOfRange(const EntryLocation& location, const proto::Manifest& entry, const StoredJob& job,
+                           const LogicalNode& root, const TableDefinition& table, const QueryRange& range) {
+  std::vector<OutlierRange> outliers;
+  try {
+    outliers = ListOutlierRanges(table, entry.progress(), [&](const auto& consume) {
+      ReadAuditTrail(*location.store, *location.record, entry, consume);
+    });
+  } catch (const PlanError&) {
+    return false;  // Their times have expired with the audit trail. At worst, a row is reported as different.
   }
-  return false;
+  int64_t max_time = range.max_event_time;
+  if (!job.manifest.is_final() && !EmitsRowsAtOnce(root)) {
+    max_time = std::min(max_time,
+                        FindMaxEventTime(job.manifest, job.manifest.spec(), table.table_index).value_or(kMaxWatermark));
+  }
+  const auto& tables = entry.identity().tables();
+  const auto saved_table = std::ranges::find(tables, table.table_index, &proto::PlanIdentity::Table::table_index);
+  const int64_t delay_ms = saved_table == tables.end() ? 0 : saved_table->max_watermark_delay_ms();
+  return std::ranges::any_of(outliers, [&](const OutlierRange& outlier) {
+    return outlier.max_watermark >= range.min_event_times.at(table.table_index) - delay_ms &&
+           outlier.min_watermark <= max_time;
+  });
+}
+
+// Returns the number of `locations` from which the replay of `table` can start. All of `queries` read that table.
+size_t CountPrecedingEntries(std::span<const EntryLocation> locations, const StoredJob& job, const LogicalPlan& plan,
+                             const TableDefinition& table, const std::vector<QueryRange>& queries) {
+  int64_t min_event_time = kMaxWatermark;
+  for (const QueryRange& range : queries) {
+    if (!range.min_event_times.contains(table.table_index)) return 0;
+    min_event_time = std::min(min_event_time, range.min_event_times.at(table.table_index));
+  }
+  const auto end = std::ranges::partition_point(locations, [&](const EntryLocation& location) {
+    const proto::Manifest entry = location.ReadEntry();
+    return FindMaxEventTime(entry, entry.spec(), table.table_index).value_or(kMinWatermark) < min_event_time;
+  });
+  const auto precedes_outliers = [&](const EntryLocation& location) {
+    const proto::Manifest entry = location.ReadEntry();
+    return std::ranges::none_of(queries, [&](const QueryRange& range) {
+      return FollowsOutlierOfRange(location, entry, job, *plan.queries[range.query_index].root, table, range);
+    });
+  };
+  if (end == locations.begin() || precedes_outliers(*std::prev(end))) return end - locations.begin();
+  return std::partition_point(locations.begin(), end, precedes_outliers) - locations.begin();
 }
 
 // A change of the job may have renumbered the queries.
@@ -64,29 +88,40 @@ bool FollowsRange(const proto::Manifest& entry, const proto::Manifest& manifest,
 // Watermarks do not decrease, so a binary search reads only a few entries.
 ReplayRange FindReplayRange(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
                             const std::vector<QueryRange>& queries) {
-  const std::vector<std::string> keys = ListPositionKeys(store, job.record, job.manifest.checkpoint_id());
-  const auto select_entry = [&](const std::string& key, const auto& is_eligible,
-                                std::optional<proto::Manifest>& selected) {
-    proto::Manifest entry = ReadManifest(store, key);
-    const bool is_selected =
-        std::ranges::all_of(queries, [&](const QueryRange& range) { return is_eligible(entry, job.manifest, range); });
-    if (is_selected) selected = std::move(entry);
-    return is_selected;
+  const bool skips_input =
+      std::ranges::any_of(queries, [](const auto& query) { return !query.min_event_times.empty(); });
+  const std::vector<PredecessorTrail> trails =
+      skips_input ? ListPredecessorTrails(job.record) : std::vector<PredecessorTrail>();
+  std::vector<EntryLocation> locations;
+  const auto add_entries = [&](ObjectStore& entry_store, const proto::JobRecord& record, uint64_t max_checkpoint_id) {
+    for (std::string& key : ListPositionKeys(entry_store, record, max_checkpoint_id))
+      locations.push_back({&entry_store, &record, std::move(key)});
   };
-  ReplayRange range;
-  const auto first_key = std::ranges::partition_point(
-      keys, [&](const std::string& key) { return select_entry(key, PrecedesRange, range.start); });
-  const auto precedes_outliers = [&](const proto::Manifest& entry, const proto::Manifest& /*manifest*/,
-                                     const QueryRange& query) {
-    return !FollowsOutlierOfRange(store, job, plan, entry, query);
-  };
-  const auto select_start = [&](const std::string& key) { return select_entry(key, precedes_outliers, range.start); };
-  if (range.start && !select_start(*std::prev(first_key))) {
-    range.start.reset();
-    std::ignore = std::partition_point(keys.begin(), first_key, select_start);
+  for (const PredecessorTrail& trail : std::views::reverse(trails))
+    add_entries(*trail.store, trail.record, trail.checkpoint.checkpoint_id());
+  add_entries(store, job.record, job.manifest.checkpoint_id());
+
+  std::map<int, std::vector<QueryRange>> table_queries;
+  for (const QueryRange& query : queries) {
+    for (const auto& [index, table] : ListScannedTables(*plan.queries[query.query_index].root))
+      table_queries[index].push_back(query);
   }
-  std::ignore = std::partition_point(
-      first_key, keys.end(), [&](const std::string& key) { return !select_entry(key, FollowsRange, range.stop); });
+  ReplayRange range;
+  for (const auto& [index, readers] : table_queries) {
+    const size_t count = CountPrecedingEntries(locations, job, plan, *plan.tables[index], readers);
+    if (count != 0) range.starts[index] = locations[count - 1].ReadEntry();
+  }
+  const auto stop = std::ranges::partition_point(locations, [&](const EntryLocation& location) {
+    const proto::Manifest entry = location.ReadEntry();
+    return !std::ranges::all_of(queries,
+                                [&](const QueryRange& query) { return FollowsRange(entry, job.manifest, query); });
+  });
+  if (stop == locations.end()) return range;
+  range.stop = stop->ReadEntry();
+  // A table without records in the range also precedes it at later entries.
+  for (auto& [index, start] : range.starts) {
+    if (start.checkpoint_id() > range.stop->checkpoint_id()) start = *range.stop;
+  }
   return range;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -10,14 +11,15 @@ namespace lockstep {
 // What the reference must compute for one query.
 struct QueryRange {
   int query_index = 0;
-  int64_t min_event_time = kMinWatermark;  // Records before it may be skipped.
+  std::map<int, int64_t> min_event_times;  // By table index: records before it may be skipped.
   int64_t max_watermark = kMaxWatermark;   // Input that follows this output watermark may be skipped.
   int64_t max_event_time = kMaxWatermark;  // So may the outliers after it.
 };
 
-// Entries of the position history. Without one, the range extends to the job's start or its last checkpoint.
+// Entries of the position history, which includes that of the predecessors. Without one, the range extends to the job's
+// start or its last checkpoint.
 struct ReplayRange {
-  std::optional<proto::Manifest> start;
+  std::map<int, proto::Manifest> starts;  // By table index.
   std::optional<proto::Manifest> stop;
 };
 

@@ -64,6 +64,8 @@ struct SinkRows {
   RecordSpool committed_rows;
   std::optional<RecordSpool> last_rows;  // Of each key, also outside the scope, if a query replaces rows.
   bool has_replaced_rows = false;        // `committed_rows` must have the earlier rows of a key too.
+  std::vector<KeyCounts> key_counts;     // Of each query that replaces rows.
+  int64_t deleted_row_count = 0;         // See SinkReader::CountDeletedRows.
   bool has_expected_rows = false;        // The reference has emitted some in the scope.
   RecordSpool unpublished_rows;          // Some may be among the committed ones too.
   std::vector<int> query_indexes;
@@ -116,6 +118,8 @@ std::string JoinRow(std::string_view payload, std::string_view attributes) {
 }
 
 std::string_view GetPayload(std::string_view row) { return row.substr(0, row.rfind('\n')); }
+
+std::string_view GetAttributes(std::string_view row) { return row.substr(row.rfind('\n') + 1); }
 
 std::vector<DifferingRow> RemoveSeparators(std::vector<DifferingRow> examples) {
   for (DifferingRow& example : examples) example.row.erase(example.row.rfind('\n'), 1);
@@ -243,7 +247,7 @@ void ReadKeyedSink(const Sink& connector, const std::vector<Query>& queries, con
   const AttributedRowConsumer append_last_row = CreateSpoolWriter(sink.last_rows.emplace(), {});
   const auto consume_last_row = [&](std::string_view payload, std::string_view attributes) {
     append_last_row(payload, attributes);
-    if (is_updated) consume(payload, attributes);
+    if (is_updated && !IsTombstone(attributes)) consume(payload, attributes);
   };
   ScanLastRows(connector, consume_last_row, is_updated ? AttributedRowConsumer() : consume);
   sink.has_replaced_rows = !is_updated && connector.GetReader().KeepsReplacedRows();
@@ -308,9 +312,12 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
       const AttributedRowConsumer consume = OmitReconciledRows(
           log, connector, CreateSpoolWriter(sink.committed_rows, scope), CreateSpoolWriter(sink.committed_rows, {}));
       const auto replaces_rows = [&](int query_index) { return ReplacesRows(connector, queries[query_index]); };
-      if (std::ranges::any_of(sink.query_indexes, replaces_rows))
-        return ReadKeyedSink(connector, queries, consume, sink);
-      ReadCommittedRows(plan.connectors, table_index, table_indexes, consume);
+      if (std::ranges::any_of(sink.query_indexes, replaces_rows)) {
+        ReadKeyedSink(connector, queries, consume, sink);
+      } else {
+        ReadCommittedRows(plan.connectors, table_index, table_indexes, consume);
+      }
+      sink.deleted_row_count = connector.GetReader().CountDeletedRows();
     };
     reads.push_back(asio::post(threads, asio::use_future(read_rows)));
   }
@@ -345,20 +352,21 @@ void SetInputs(const proto::Manifest& manifest, bool is_unordered, ReferenceOpti
   }
 }
 
-void SetStarts(const proto::Manifest& start, ReferenceOptions& options) {
-  std::set<int> append_table_indexes;
+void SetTableStart(const proto::Manifest& start, int table_index, ReferenceOptions& options) {
+  if (!options.inputs.contains(table_index)) return;
+  bool is_in_append_order = false;
   for (const proto::PartitionProgress& progress : start.progress()) {
-    if (!progress.is_ordered() || !options.inputs.contains(progress.table_index())) continue;
-    ReplayStart& partition = options.inputs.at(progress.table_index()).starts[progress.partition_index()];
+    if (!progress.is_ordered() || std::cmp_not_equal(progress.table_index(), table_index)) continue;
+    ReplayStart& partition = options.inputs.at(table_index).starts[progress.partition_index()];
     partition = {progress.position(), progress.resume_token(), progress.watermark()};
     if (!progress.has_append()) continue;
     partition.clock_ms = progress.append().clock();
     partition.tick_start_offset = progress.append().tick_first_offset();
-    append_table_indexes.insert(progress.table_index());
+    is_in_append_order = true;
   }
   std::erase_if(options.overrides, [&](const WatermarkOverride& entry) {
-    return entry.kind == WatermarkOverride::Kind::kStartAppendOrder &&
-           append_table_indexes.contains(GetTableIndex(entry.partition_id));
+    return is_in_append_order && entry.kind == WatermarkOverride::Kind::kStartAppendOrder &&
+           GetTableIndex(entry.partition_id) == table_index;
   });
 }
 
@@ -385,7 +393,7 @@ void KeepScopeOverrides(uint32_t scope, std::vector<WatermarkOverride>& override
 // Queries that differ in these read the input separately, so that none makes another read or process more of it.
 struct ReplayPass {
   bool is_unordered = false;
-  bool skips_input = false;
+  std::optional<std::set<int>> unskipped_table_indexes;  // Set if it skips the early input of the other tables.
   bool is_sampled = false;
   uint32_t scan_scope = 0;
   std::map<int, std::string> record_skips;  // See FindEffectiveSkips.
@@ -402,11 +410,13 @@ void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& pl
   if (range.stop) *stop.mutable_progress() = range.stop->progress();
   KeepScopeOverrides(pass.scan_scope, options.overrides);
   KeepScopePositions(pass.scan_scope, stop);
-  if (range.start) KeepScopePositions(pass.scan_scope, *range.start);
   if (pass.stops_at_cut) EraseIf(*stop.mutable_progress(), std::not_fn(&proto::PartitionProgress::is_ordered));
   SetInputs(stop, pass.is_unordered, options);
-  const auto is_ambiguous = [&](const auto& input) { return HasSeveralScanModes(*range.start, input.first); };
-  if (range.start && std::ranges::none_of(options.inputs, is_ambiguous)) SetStarts(*range.start, options);
+  for (auto& [table_index, start] : range.starts) {
+    KeepScopePositions(pass.scan_scope, start);
+    const auto is_ambiguous = [&](const auto& input) { return HasSeveralScanModes(start, input.first); };
+    if (std::ranges::none_of(options.inputs, is_ambiguous)) SetTableStart(start, table_index, options);
+  }
 }
 
 // Returns ReferenceOptions::saved_positions for the queries of `pass`.
@@ -419,6 +429,15 @@ std::map<int64_t, int64_t> GetSavedPositions(proto::Manifest manifest, const Rep
         progress.is_finished() ? kNoStopPosition : progress.position();
   }
   return positions;
+}
+
+std::optional<std::set<int>> ListUnskippedTables(const LogicalNode& root, const SinkScope& scope) {
+  const std::map<int, TablePtr> tables = ListScannedTables(root);
+  std::set<int> table_indexes;
+  for (const auto& [index, table] : tables) {
+    if (!scope.min_event_times.contains(index)) table_indexes.insert(index);
+  }
+  return table_indexes.size() == tables.size() ? std::nullopt : std::optional(table_indexes);
 }
 
 // Each pass maps its queries' indexes to their keys in `sinks`. A query that stops at the cut and has unordered
@@ -436,7 +455,7 @@ std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& 
       std::set<bool> unordered_flags = {IsUnordered(plan, query_index)};
       if (stops_at_cut && !SelectScans(plan, query_index, /*is_ordered=*/false).empty()) unordered_flags.insert(true);
       for (const bool is_unordered : unordered_flags) {
-        ReplayPass pass{is_unordered, !is_unordered && scope.min_event_time != kMinWatermark,
+        ReplayPass pass{is_unordered, is_unordered ? std::nullopt : ListUnskippedTables(root, scope),
                         scope.scan_filters.contains(query_index),
                         FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
         pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope, !is_unordered);
@@ -504,7 +523,7 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
 
 ReplacementRule CreateReplacementRule(const Sink& connector, const SinkScope& scope) {
   ReplacementRule rule{.extract_key = [&connector](std::string_view row) {
-    return connector.GetProperties().extract_primary_key(GetPayload(row), row.substr(row.rfind('\n') + 1));
+    return connector.GetProperties().extract_primary_key(GetPayload(row), GetAttributes(row));
   }};
   if (!scope.find_window_end) return rule;
   rule.has_later_window = [find_end = scope.find_window_end](std::string_view later_row, std::string_view row) {
@@ -535,7 +554,9 @@ void ReleaseReplacedRows(const PhysicalPlan& plan, SinkRows& sink, const SinkSco
     rows.is_required_last = rows.is_required;
     std::vector flag_lists = {&rows.is_required_last};
     if (!sink.has_replaced_rows) flag_lists.insert(flag_lists.end(), {&rows.is_required, &rows.is_saved});
-    MoveMarksToLaterRows(rows.rows, *sink.last_rows, rule, flag_lists);
+    ReplacementRule last_row_rule = rule;
+    last_row_rule.is_tombstone = [](std::string_view row) { return IsTombstone(GetAttributes(row)); };
+    sink.key_counts.push_back(MoveMarksToLaterRows(rows.rows, *sink.last_rows, last_row_rule, flag_lists));
     if (HasUpdatingResult(*query.root) && rows.is_saved != rows.is_required)
       MoveMarksToLaterRows(rows.rows, sink.unpublished_rows, rule, {&rows.is_saved});
   }
@@ -570,7 +591,9 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   };
   if (sink.last_rows) {
     const RowScanner scan_last = [&](const RecordConsumer& consume) { sink.last_rows->Scan(consume); };
-    keep_worse(FindExcessRows(scan_expected(&ExpectedRows::is_required_last), scan_last, max_example_count));
+    RowComparison last = FindExcessRows(scan_expected(&ExpectedRows::is_required_last), scan_last, max_example_count);
+    for (const KeyCounts& counts : sink.key_counts) last.left_row_count += counts.removed_count;
+    keep_worse(std::move(last));
   }
   // The marker is part of the sink, so it may have been lost or replaced together with the rows.
   const auto exceeds_marker = [&](int query_index) {
@@ -595,6 +618,17 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
     sink.result.override_dependent_result_count += expected.at(query_index).override_dependent_result_count;
 }
 
+// A topic's retention deletes the oldest messages of a partition, and nothing records which rows those were.
+bool MayDifferByRetention(const SinkRows& sink) {
+  if (sink.deleted_row_count == 0 || sink.result.unexpected_row_count != 0) return false;
+  if (!sink.last_rows || sink.has_replaced_rows) {
+    if (sink.result.missing_row_count > sink.deleted_row_count) return false;
+  }
+  return std::ranges::all_of(sink.key_counts, [&](const KeyCounts& counts) {
+    return counts.stale_count == 0 && counts.absent_count <= sink.deleted_row_count;
+  });
+}
+
 // Returns why the comparison of `sink` allows no verdict, or an empty string.
 std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, const SinkRows& sink, int table_index,
                                 const VerificationOptions& options, bool is_published) {
@@ -612,6 +646,12 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, 
         "{} late records depend on overrides, whose timing cannot be recomputed. Review 'lockstep audit --overrides' "
         "and '--records', and then pass --trust-overrides",
         sink.result.CountOverrideDependentRows());
+  }
+  if (MayDifferByRetention(sink)) {
+    return fmt::format(
+        "the topic has deleted its first {} offsets, which may have held the missing rows. --from selects later "
+        "windows",
+        sink.deleted_row_count);
   }
   if (const proto::JobReference& successor = job.record.successor(); successor.inherits_state()) {
     return fmt::format(
@@ -692,7 +732,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       if (pass.is_unordered || pass.stops_at_cut)
         reference.selected_scans[query_index] = SelectScans(plan, query_index, !pass.is_unordered);
       min_window_starts[query_index] = scope.min_window_start;
-      ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
+      ranges.push_back({query_index, scope.min_event_times, scope.max_watermark, scope.max_event_time});
       const Query& query = plan.logical_plan.queries[query_index];
       const auto is_ambiguous = [&](const auto& table) {
         return HasSeveralScanModes(job.manifest, table.first) || HasSeveralScanModes(earlier_job.manifest, table.first);

@@ -16,7 +16,8 @@ namespace lockstep {
 // The part of a sink's rows that is verified.
 struct SinkScope {
   std::function<bool(std::string_view payload)> is_ignored_row;  // nullptr if no row is.
-  int64_t min_event_time = kMinWatermark;   // The other rows do not depend on records with an earlier event time.
+  // By table index: the other rows do not depend on records with an earlier event time. They need all of other tables.
+  std::map<int, int64_t> min_event_times;
   int64_t max_watermark = kMaxWatermark;    // They are due at or before it.
   int64_t max_event_time = kMaxWatermark;   // Their windows have no record with a later event time.
   std::optional<int64_t> min_window_start;  // Their windows start at or after this local time.

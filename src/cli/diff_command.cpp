@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/committed_files.h"
 #include "cli/exit_status.h"
+#include "cli/row_files.h"
 #include "cli/shadow_diff.h"
 #include "cli/text_table.h"
 #include "common/error.h"
@@ -20,13 +21,33 @@ struct DiffArguments {
   ShadowDiffOptions shadow;
 };
 
-// The committed files of each side, by their directory relative to the root: one entry for each sink.
-using SinkFiles = std::map<std::string, std::array<std::vector<std::filesystem::path>, 2>>;
+struct SinkFiles {
+  std::optional<RowFileFormat> format;                      // If `reference` has written one of the sides.
+  std::array<std::vector<std::filesystem::path>, 2> paths;  // The committed files of each side.
+};
 
-void AddCommittedFiles(const std::filesystem::path& root, int side, SinkFiles& files) {
-  for (const std::filesystem::path& path : ListCommittedFiles(root)) {
-    files[path.parent_path().lexically_relative(root)][side].push_back(path);
+// Returns the sinks by their directory relative to the roots. Without a recorded format, each partition counts as one.
+std::map<std::filesystem::path, SinkFiles> GroupFilesBySink(const std::array<std::filesystem::path, 2>& roots) {
+  std::map<std::filesystem::path, SinkFiles> directories;
+  for (const int side : {0, 1}) {
+    for (const std::filesystem::path& path : ListCommittedFiles(roots[side])) {
+      SinkFiles& files = directories[path.parent_path().lexically_relative(roots[side])];
+      if (files.paths[side].empty() && !files.format) files.format = ReadRowFileFormat(path.parent_path());
+      files.paths[side].push_back(path);
+    }
   }
+  std::map<std::filesystem::path, SinkFiles> sinks;
+  for (const auto& [directory, files] : directories) {
+    std::filesystem::path root = directory;
+    while (root.filename().native().find('=') != std::string::npos) root = root.parent_path();
+    const auto outer = directories.find(root.empty() ? "." : root);
+    const bool is_partition = !files.format && outer != directories.end() && outer->second.format &&
+                              outer->second.format->partition_key_count != 0;
+    SinkFiles& sink = sinks[is_partition ? outer->first : directory];
+    if (files.format) sink.format = files.format;
+    for (const int side : {0, 1}) std::ranges::copy(files.paths[side], std::back_inserter(sink.paths[side]));
+  }
+  return sinks;
 }
 
 void PrintDifference(const std::string& sink_name, const RowComparison& comparison) {
@@ -48,16 +69,21 @@ void RefuseParquetFiles(const std::vector<std::filesystem::path>& paths) {
 }
 
 void CompareDirectories(const DiffArguments& arguments) {
-  SinkFiles files;
-  for (const int side : {0, 1}) AddCommittedFiles(std::filesystem::canonical(arguments.paths[side]), side, files);
+  const std::array roots = {canonical(arguments.paths[0]), canonical(arguments.paths[1])};
+  const std::map<std::filesystem::path, SinkFiles> files = GroupFilesBySink(roots);
   int64_t row_count = 0;
   int different_sink_count = 0;
-  for (const auto& [sink_name, paths] : files) {
-    const RowComparison comparison =
-        CompareRows(CreateLineScanner(paths[0]), CreateLineScanner(paths[1]), arguments.max_row_count);
+  for (const auto& [sink_name, sink] : files) {
+    const RowFileFormat format = sink.format.value_or(InferRowFileFormat(sink.paths));
+    const auto create_scanner = [&](int side) {
+      return CreateRowScanner(format, (roots[side] / sink_name).lexically_normal(), sink.paths[side]);
+    };
+    const RowComparison comparison = CompareRows(create_scanner(0), create_scanner(1), arguments.max_row_count);
     row_count += comparison.left_row_count;
     if (comparison.IsEqual()) continue;
-    for (const int side : {0, 1}) RefuseParquetFiles(paths[side]);
+    for (const int side : {0, 1}) {
+      if (!sink.format) RefuseParquetFiles(sink.paths[side]);
+    }
     ++different_sink_count;
     PrintDifference(sink_name, comparison);
   }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cli/committed_files.h"
+#include "connectors/filesystem/file_sink_reader.h"
 #include "connectors/line_joiner.h"
 #include "connectors/payload_layout.h"
 #include "connectors/sink_reader.h"
@@ -34,7 +35,7 @@ RowScanner CreateFileScanner(const TableDefinition& sink, std::vector<std::files
           continue;
         }
         const std::string content = OpenObjectStore(path.parent_path())->Read(path.filename()).value_or("");
-        layout.bulk_format->ReadFileRows(path.native(), content, consume);
+        ReadFileRecords(*layout.bulk_format, path.native(), content, consume);
       }
     };
   }

@@ -13,8 +13,10 @@
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/query_selection.h"
+#include "cli/row_files.h"
 #include "cli/stored_job_options.h"
 #include "connectors/lost_input_error.h"
+#include "connectors/payload_layout.h"
 #include "job_change/former_versions.h"
 #include "reference/driver/output_writer.h"
 #include "reference/driver/override_text.h"
@@ -49,7 +51,10 @@ std::unique_ptr<OutputWriter> CreateWriter(const JobFile& job, const TableDefini
   if (table.name.starts_with('.') || table.name.starts_with('_') || table.name.find('/') != std::string::npos) {
     throw PlanError("--output-directory: the sink name `{}` cannot name a visible directory", table.name);
   }
-  return CreateDirectoryWriter(sink, output_directory / table.name);
+  const std::filesystem::path directory = output_directory / table.name;
+  std::unique_ptr<OutputWriter> writer = CreateDirectoryWriter(sink, directory, HasContainerPayloads(table));
+  WriteRowFileFormat(table, directory);
+  return writer;
 }
 
 nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result) {

@@ -183,7 +183,11 @@ class ShadowDiff {
         consume(payload, has_attributes ? attributes : "");
       };
       if (windows) return windows->ScanRows(side, consume_row);
-      if (is_updated && connector.GetProperties().extract_primary_key) return ScanLastRows(connector, consume_row);
+      if (is_updated && connector.GetProperties().extract_primary_key) {
+        return ScanLastRows(connector, [&](std::string_view payload, std::string_view attributes) {
+          if (!IsTombstone(attributes)) consume_row(payload, attributes);
+        });
+      }
       connector.GetReader().ReadCommittedWithAttributes(consume_row);
     };
     if (flink_sink != nullptr)

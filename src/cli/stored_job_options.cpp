@@ -20,8 +20,9 @@ PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, std::shared_pt
   job_file.plan = ContinueStoredPlan(PlanJobFile(job_file, {}), job.manifest, directory).compiled_plan;
   job_file.connectors = CreateConnectors(job_file.plan, directory);
   proto::Manifest manifest = job.manifest;
+  // A migration can change the planner's options and leave the identity as it is.
+  MigrateIdentity(PlanJobFile(job_file, GetPlannerOptions(manifest.spec())), manifest);
   PhysicalPlan plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
-  if (MigrateIdentity(plan, manifest)) plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
   CheckPlanMatchesManifest(plan, manifest);
   plan.connectors.snapshot_store->AttachJobStore(std::move(store));
   return plan;

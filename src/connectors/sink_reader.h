@@ -87,6 +87,9 @@ class SinkReader {
   // Returns the first visible payload, if there is one, of each partition whose oldest rows were deleted.
   virtual std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const { return {}; }
 
+  // Returns an upper bound of the number of those deleted rows.
+  virtual int64_t CountDeletedRows() const { return 0; }
+
   // Returns the ClaimedDestination::id that the server has for the destination, if any. A sink whose claim has an id
   // overrides it.
   virtual std::optional<uint64_t> ReadDestinationId() const { return std::nullopt; }

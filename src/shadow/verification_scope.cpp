@@ -58,6 +58,12 @@ LogicalNodePtr FilterInputs(const LogicalNodePtr& node, std::span<const Expressi
   return std::make_shared<const LogicalNode>(std::move(copy));
 }
 
+// The rows and timers of all keys decide whether an interval join still matches a late row.
+bool HasIndependentKeys(const LogicalNode& node) {
+  return !std::holds_alternative<IntervalJoinNode>(node.operation) &&
+         std::ranges::all_of(node.inputs, [](const LogicalNodePtr& input) { return HasIndependentKeys(*input); });
+}
+
 // Returns the output columns by which the rows are sampled; none if the sink has no integer or STRING key.
 std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor, LogicalPlan& plan, SinkScope& scope) {
   const QueryLineage& lineage = layout.lineage;
@@ -82,17 +88,15 @@ std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor
   return columns;
 }
 
-// Returns the least event time on which a window that starts at or after the local time `from` can depend. The
-// reference must repeat the job's treatment of late records too.
-int64_t FindMinEventTime(const LogicalNode& root, int64_t from) {
-  const std::map<int, Lookback> lookbacks = ComputeLookbacks(root);
-  int64_t min_event_time = kMaxWatermark;
-  for (const auto& [table_index, event_time] : FindMinEventTimesByWindowStart(root, from)) {
-    const Lookback& lookback = lookbacks.at(table_index);
-    if (lookback.has_timer_history && !lookback.horizon_ms) return kMinWatermark;
-    min_event_time = std::min(min_event_time, event_time);
+// Returns SinkScope::min_event_times for the windows that start at or after the local time `from`. The reference must
+// repeat the job's treatment of late records too.
+std::map<int, int64_t> FindReplayedEventTimes(const LogicalNode& root, int64_t from) {
+  for (const auto& [table_index, lookback] : ComputeLookbacks(root)) {
+    if (lookback.has_timer_history && !lookback.horizon_ms) return {};
   }
-  return min_event_time;
+  std::map<int, int64_t> event_times = FindMinEventTimesByWindowStart(root, from);
+  std::erase_if(event_times, [](const auto& entry) { return entry.second == kMinWatermark; });
+  return event_times;
 }
 
 // A row without a window belongs to every range, so it can depend on any part of the input.
@@ -113,12 +117,13 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   if (has_range && !layout->lineage.window) return {.is_verifiable = false};
   if (has_range && !CanLackWindow(*layout)) {
     scope.min_window_start = selection.from;
-    if (selection.from) scope.min_event_time = FindMinEventTime(*layout->root, *selection.from);
+    if (selection.from) scope.min_event_times = FindReplayedEventTimes(*layout->root, *selection.from);
     if (selection.until) scope.max_event_time = layout->lineage.window->spec.GetFireTime(*selection.until);
   }
   if (!EmitsRowsAtOnce(*layout->root)) scope.max_watermark = scope.max_event_time;
   std::vector<int> key_columns;
-  if (selection.sample_divisor > 1) key_columns = SampleQueries(*layout, selection.sample_divisor, plan, scope);
+  if (selection.sample_divisor > 1 && HasIndependentKeys(*layout->root))
+    key_columns = SampleQueries(*layout, selection.sample_divisor, plan, scope);
 
   scope.is_ignored_row = [=, is_foreign_row = scope.is_ignored_row,
                           decoder = std::make_shared<PayloadDecoder>(*layout)](std::string_view payload) {

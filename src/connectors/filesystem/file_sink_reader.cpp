@@ -23,6 +23,22 @@ bool IsHidden(const std::string& key) {
                              [&](const std::string& name) { return IsHiddenName(name, &name != &names.back()); });
 }
 
+void SplitRecords(const Format& format, std::string_view header, std::string_view staged_bytes,
+                  const PayloadConsumer& consume) {
+  if (header.empty()) return JoinRecordLines(format, std::bind_front(ForEachStagedLine, staged_bytes), consume);
+  const std::unique_ptr<RecordSplitter> splitter = format.CreateSplitter();
+  splitter->ReadHeader(header, false);
+  const std::string padded_bytes = std::string(staged_bytes) + std::string(Record::kPadding, '\0');
+  for (std::string_view rest(padded_bytes.data(), staged_bytes.size()); !rest.empty();) {
+    std::vector<Record> records;
+    std::string storage;
+    const size_t byte_count = splitter->Split(rest, true, records, storage).byte_count;
+    if (byte_count == 0) throw JobError("the file ends within an Avro block");
+    rest.remove_prefix(byte_count);
+    for (const Record& record : records) consume(record.payload);
+  }
+}
+
 class FileSinkReader final : public SinkReader {
  public:
   explicit FileSinkReader(std::shared_ptr<const FileSinkOptions> options)
@@ -97,21 +113,34 @@ class FileSinkReader final : public SinkReader {
     const std::optional<std::string> job_id = store_->Read(kClaimKey);
     std::map<std::string, size_t> file_counts;  // By key.
     for (const ObjectInfo& file : store_->List("", "")) ++file_counts[file.key];
+    const std::vector<std::string> nested_directories =
+        job_id ? ListNestedDirectories(*job_id, file_counts) : std::vector<std::string>();
     for (const auto& [key, file_count] : file_counts) {
-      if (IsHidden(key)) continue;
+      const auto contains_file = [&](const std::string& directory) { return key.starts_with(directory); };
+      if (IsHidden(key) || std::ranges::any_of(nested_directories, contains_file)) continue;
       if (job_id && (HasFormatOfNestedSink(*job_id, key) || (tag && IsFileOfNestedSink(*tag, *job_id, key)))) continue;
-      for (const std::string& content : ReadFiles(key, file_count)) ReadVisibleFile(key, content, consume);
+      for (const std::string& content : ReadFiles(key, file_count)) {
+        ReadFileRecords(*options_->format, fmt::format("{} in {}", key, description_), content,
+                        PrependDirectory(options_->is_partitioned() ? GetKeyDirectory(key) : "", consume));
+      }
     }
   }
 
-  void ReadVisibleFile(const std::string& key, std::string_view content, const PayloadConsumer& consume) const {
-    const PayloadConsumer consume_row =
-        PrependDirectory(options_->is_partitioned() ? GetKeyDirectory(key) : "", consume);
-    if (const BulkFormat* format = options_->format->GetBulkFormat()) {
-      return format->ReadFileRows(fmt::format("{} in {}", key, description_), content, consume_row);
+  // Returns the directories of the job's other sinks into which this one writes no file, each with a final '/'.
+  std::vector<std::string> ListNestedDirectories(const std::string& job_id,
+                                                 const std::map<std::string, size_t>& file_counts) const {
+    const std::string suffix = fmt::format("/{}", kClaimKey);
+    std::vector<std::string> directories;
+    for (const auto& [key, file_count] : file_counts) {
+      if (!key.ends_with(suffix)) continue;
+      std::string directory = key.substr(0, key.size() - suffix.size() + 1);
+      const std::vector<std::string> names = absl::StrSplit(directory, '/', absl::SkipEmpty());
+      const auto is_partition = [](const std::string& name) { return name.find('=') != std::string::npos; };
+      if (options_->is_partitioned() && std::ranges::all_of(names, is_partition)) continue;
+      const bool is_copy = store_->Read(directory + kDirectoryIdentityKey) == store_->Read(kDirectoryIdentityKey);
+      if (!is_copy && store_->Read(key) == job_id) directories.push_back(std::move(directory));
     }
-    const std::string_view header = ReadFileHeader(key, content);
-    SplitRecords(header, content.substr(header.size()), consume_row);
+    return directories;
   }
 
   // Returns the contents of the `file_count` listed files with `key`. Nested sinks choose their servers independently.
@@ -130,14 +159,6 @@ class FileSinkReader final : public SinkReader {
            !name.ends_with('.' + options_->extension);
   }
 
-  // An Avro file has the codec with which it was written, which may not be the table's.
-  std::string_view ReadFileHeader(const std::string& key, std::string_view content) const {
-    if (options_->format->GetFileHeader().empty()) return {};
-    const std::optional<size_t> size = options_->format->CreateSplitter()->ReadHeader(content, true);
-    if (!size) throw JobError("the file {} in {} ends within its header", key, description_);
-    return content.substr(0, *size);
-  }
-
   // A payload starts with its directory, so that equal lines in different partitions are different rows.
   static PayloadConsumer PrependDirectory(const std::string& directory, const PayloadConsumer& consume) {
     if (directory.empty()) return std::cref(consume);
@@ -148,23 +169,7 @@ class FileSinkReader final : public SinkReader {
     if (const BulkFormat* format = options_->format->GetBulkFormat()) {
       return format->ReadStagedRows(bytes, PrependDirectory(directory, consume));
     }
-    SplitRecords(options_->format->GetFileHeader(), bytes, PrependDirectory(directory, consume));
-  }
-
-  void SplitRecords(std::string_view header, std::string_view staged_bytes, const PayloadConsumer& consume) const {
-    if (header.empty())
-      return JoinRecordLines(*options_->format, std::bind_front(ForEachStagedLine, staged_bytes), consume);
-    const std::unique_ptr<RecordSplitter> splitter = options_->format->CreateSplitter();
-    splitter->ReadHeader(header, false);
-    const std::string padded_bytes = std::string(staged_bytes) + std::string(Record::kPadding, '\0');
-    for (std::string_view rest(padded_bytes.data(), staged_bytes.size()); !rest.empty();) {
-      std::vector<Record> records;
-      std::string storage;
-      const size_t byte_count = splitter->Split(rest, true, records, storage).byte_count;
-      if (byte_count == 0) throw JobError("the file ends within an Avro block");
-      rest.remove_prefix(byte_count);
-      for (const Record& record : records) consume(record.payload);
-    }
+    SplitRecords(*options_->format, options_->format->GetFileHeader(), bytes, PrependDirectory(directory, consume));
   }
 
   const std::shared_ptr<const FileSinkOptions> options_;
@@ -173,6 +178,18 @@ class FileSinkReader final : public SinkReader {
 };
 
 }  // namespace
+
+void ReadFileRecords(const Format& format, std::string_view file_name, std::string_view content,
+                     const PayloadConsumer& consume) {
+  if (content.empty()) return;
+  if (const BulkFormat* bulk_format = format.GetBulkFormat())
+    return bulk_format->ReadFileRows(file_name, content, consume);
+  // An Avro file has the codec with which it was written, which may not be the table's.
+  const std::optional<size_t> header_size =
+      format.GetFileHeader().empty() ? 0 : format.CreateSplitter()->ReadHeader(content, true);
+  if (!header_size) throw JobError("the file {} ends within its header", file_name);
+  SplitRecords(format, content.substr(0, *header_size), content.substr(*header_size), consume);
+}
 
 std::unique_ptr<SinkReader> CreateFileSinkReader(std::shared_ptr<const FileSinkOptions> options) {
   return std::make_unique<FileSinkReader>(std::move(options));

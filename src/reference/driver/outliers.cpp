@@ -70,7 +70,7 @@ std::vector<WatermarkOverride> FindOutliers(TableReader& table, PartitionCursor&
     for (; next_override != overrides.end() && next_override->position <= row.position; ++next_override) {
       if (next_override->kind == WatermarkOverride::Kind::kAdvance) {
         watermark = std::max(watermark, next_override->watermark);
-      } else if (next_override->position == row.position) {
+      } else if (next_override->kind == WatermarkOverride::Kind::kOutlier && next_override->position == row.position) {
         row.watermark.reset();
       }
     }

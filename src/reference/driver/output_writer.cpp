@@ -1,5 +1,7 @@
 #include "reference/driver/output_writer.h"
 
+#include <absl/strings/escaping.h>
+
 #include <fstream>
 #include <mutex>
 #include <random>
@@ -76,8 +78,8 @@ class PublishingWriter final : public OutputWriter {
 
 class DirectoryWriter final : public OutputWriter {
  public:
-  DirectoryWriter(const Sink& sink, const std::filesystem::path& directory)
-      : sink_(sink), path_(directory / kReferenceFileName) {
+  DirectoryWriter(const Sink& sink, const std::filesystem::path& directory, bool has_binary_rows)
+      : sink_(sink), has_binary_rows_(has_binary_rows), path_(directory / kReferenceFileName) {
     std::filesystem::create_directories(directory);
     file_.open(path_, std::ios::binary);
     ThrowIfFailed();
@@ -85,7 +87,9 @@ class DirectoryWriter final : public OutputWriter {
 
   void Write(std::string staged_bytes) override {
     const std::lock_guard lock(mutex_);
-    sink_.GetReader().ReadStaged(staged_bytes, [&](std::string_view payload) { file_ << payload << '\n'; });
+    sink_.GetReader().ReadStaged(staged_bytes, [&](std::string_view payload) {
+      (has_binary_rows_ ? file_ << EscapeBinaryRow(payload) : file_ << payload) << '\n';
+    });
     ThrowIfFailed();
   }
 
@@ -101,6 +105,7 @@ class DirectoryWriter final : public OutputWriter {
   }
 
   const Sink& sink_;
+  const bool has_binary_rows_;
   std::filesystem::path path_;
   std::mutex mutex_;
   std::ofstream file_;
@@ -118,8 +123,11 @@ std::unique_ptr<OutputWriter> PublishingJob::CreatePublishingWriter(const Sink& 
   return std::make_unique<PublishingWriter>(sink, job_id_, destination);
 }
 
-std::unique_ptr<OutputWriter> CreateDirectoryWriter(const Sink& sink, const std::filesystem::path& directory) {
-  return std::make_unique<DirectoryWriter>(sink, directory);
+std::unique_ptr<OutputWriter> CreateDirectoryWriter(const Sink& sink, const std::filesystem::path& directory,
+                                                    bool has_binary_rows) {
+  return std::make_unique<DirectoryWriter>(sink, directory, has_binary_rows);
 }
+
+std::string EscapeBinaryRow(std::string_view payload) { return absl::CEscape({payload.data(), payload.size()}); }
 
 }  // namespace lockstep

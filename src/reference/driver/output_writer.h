@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "connectors/sink.h"
 
@@ -40,6 +41,10 @@ class PublishingJob {
 inline constexpr const char* kReferenceFileName = "part-reference";
 
 // Writes each row's payload as a line of kReferenceFileName in `directory` instead, and replaces an existing file.
-std::unique_ptr<OutputWriter> CreateDirectoryWriter(const Sink& sink, const std::filesystem::path& directory);
+// With `has_binary_rows`, the line is the result of EscapeBinaryRow.
+std::unique_ptr<OutputWriter> CreateDirectoryWriter(const Sink& sink, const std::filesystem::path& directory,
+                                                    bool has_binary_rows);
+
+std::string EscapeBinaryRow(std::string_view payload);
 
 }  // namespace lockstep

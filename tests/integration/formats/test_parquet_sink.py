@@ -106,7 +106,9 @@ def test_diff_compares_the_sinks_with_the_output_directory_of_the_reference(tmp_
     run_lockstep(prepare_job(CASE_DIRECTORY, tmp_path), "run", "job.sql", "--parallelism", 2)
     run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "reference")
     assert "equal: " in run_lockstep(tmp_path, "diff", "job.sql", "reference", "--all-windows").stdout
-    refusal = run_lockstep(tmp_path, "diff", "reference", "output", expected_status=REFUSED_STATUS).stderr
+    assert "equal: " in run_lockstep(tmp_path, "diff", "reference", "output").stdout
+    (tmp_path / "empty").mkdir()
+    refusal = run_lockstep(tmp_path, "diff", "empty", "output", expected_status=REFUSED_STATUS).stderr
     assert "lockstep diff JOB.sql DIRECTORY" in refusal
 
     path = tmp_path / "reference/micros/part-reference"

@@ -1,7 +1,8 @@
-"""Jobs with the right rows that `verify` or `diff` rejects, and one with a lost row that `verify` passes."""
+"""`verify` accepts right rows that are hard to replay, and still finds planted errors."""
 
 import json
 import random
+import re
 import subprocess
 
 import pytest
@@ -9,19 +10,23 @@ from adoption_jobs import VIEWS
 from background_process import RunningJob
 from cutover_jobs import DIFFERENT_STATUS
 from event_jobs import FILE_SOURCE, format_count_query, format_event, verify_job, write_event_job, write_partitions
+from kafka_driver import Message
 from kafka_jobs import (
     FILE_SINK,
     create_topic,
     format_options,
     get_table_options,
     make_messages,
+    read_file_rows,
     run_job,
     write_job,
 )
 from known_bugs import mark_known_bug
-from lockstep_command import BINARY, run_lockstep
+from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
+from planted_errors import assert_planted_errors_are_found
 from recorded_savepoints import SAVEPOINT_DIRECTORY, write_input
 from replay_jobs import produce_events, record_positions, run_until_watermark
+from successor_jobs import SUCCESSOR_OPTIONS
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("false_verdicts")
@@ -117,7 +122,6 @@ def test_a_stopped_total_over_an_outer_interval_join_is_verified(database, tmp_p
     assert get_verdict(tmp_path) == "verified"
 
 
-@mark_known_bug(595)
 def test_a_sample_of_an_interval_join_with_late_records_is_verified(tmp_path):
     generator = random.Random(1)
     for name in ("bids", "wins"):
@@ -129,9 +133,10 @@ def test_a_sample_of_an_interval_join_with_late_records_is_verified(tmp_path):
     verify_job(tmp_path)
     for divisor in (2, 3, 5, 10):
         verify_job(tmp_path, "--sample", divisor)
+    assert_planted_errors_are_found(tmp_path, "--sample", 2)
 
 
-@pytest.mark.parametrize("has_join", [False, pytest.param(True, marks=mark_known_bug(596, is_deterministic=False))])
+@pytest.mark.parametrize("has_join", [False, True])
 def test_a_range_is_verified_after_the_first_event_has_expired(has_join, kafka, driver, tmp_path):
     topic = create_topic(driver, settings={"retention.ms": -1})
     query = format_count_query().replace("TABLE events", "TABLE priced" if has_join else "TABLE events")
@@ -150,41 +155,73 @@ def test_a_range_is_verified_after_the_first_event_has_expired(has_join, kafka, 
     verify_job(tmp_path, *options)
     driver.delete_records(topic, 0, 1)
     assert "verified: 1 committed rows" in verify_job(tmp_path, *options)
+    assert_planted_errors_are_found(tmp_path, *options, marker="00:01:50")
 
 
-@mark_known_bug(597)
 def test_rows_that_retention_has_deleted_are_no_difference(kafka, driver, tmp_path):
     output_topic = create_topic(driver)
     write_partitions(tmp_path / "input", [[message.value for message in make_messages(range(10))]])
     run_job(write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, output_topic)))
     verify_job(tmp_path)
     driver.delete_records(output_topic, 0, 5)
-    assert get_verdict(tmp_path) != "different"
+    assert "cannot decide: the topic has deleted its first 5 offsets" in verify_job(tmp_path, expected_status=1)
+    for value in (driver.consume(output_topic)[-1].value, '{"id":77}'):  # A repeated row, and a changed one.
+        driver.produce(output_topic, [Message(value)])
+        assert get_verdict(tmp_path) == "different"
 
 
-@pytest.mark.parametrize(
-    ("format_name", "partitioning"),
-    [
-        pytest.param("json", "", id="json"),
-        pytest.param("json", "PARTITIONED BY (k)", id="partitioned", marks=mark_known_bug(598)),
-        pytest.param("parquet", "", id="parquet", marks=mark_known_bug(598)),
-        pytest.param("avro", "", id="avro", marks=mark_known_bug(598)),
-    ],
-)
-def test_diff_accepts_a_sink_with_the_rows_of_the_reference(format_name, partitioning, tmp_path):
-    write_partitions(tmp_path / "input", [[json.dumps({"id": id_, "k": id_ % 2}) for id_ in range(10)]])
-    sink_options = format_options(FILE_SINK | {"format": format_name})
-    (tmp_path / "job.sql").write_text(f"""
-        CREATE TABLE events (id INT, k INT) WITH ({format_options(FILE_SOURCE)});
-        CREATE TABLE results (id INT, k INT) {partitioning} WITH ({sink_options});
-        INSERT INTO results SELECT * FROM events;""")
+def test_retention_does_not_excuse_more_rows_than_it_has_deleted(kafka, driver, tmp_path):
+    """The job withholds two equal large rows, which count as lost once the option no longer lists them."""
+    topic = create_topic(driver, settings={"max.message.bytes": 1000})
+    write_partitions(tmp_path / "input", [[message.value for message in make_messages(range(10))]])
+    query = "SELECT LEAST(id, 8), REPEAT('x', CASE WHEN id >= 8 THEN 2000 ELSE 1 END) FROM events"
+
+    def write_sql(row_id=None):
+        sink = get_table_options(kafka, topic) | {"sink.skip.rows": row_id}
+        write_job(tmp_path, FILE_SOURCE, sink, sink_columns="id INT, padding STRING", query=query)
+
+    write_sql()
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    write_sql(re.search(r"add '(\w+)' to the option", error)[1])
     run_job(tmp_path)
-    verify_job(tmp_path)
-    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
-    run_lockstep(tmp_path, "diff", "expected", "output")
+    driver.delete_records(topic, 0, 1)
+    assert get_verdict(tmp_path) == "incomplete"
+    write_sql()
+    assert get_verdict(tmp_path) == "different"
 
 
-@mark_known_bug(599)
+def test_a_successor_verifies_a_range_from_the_positions_of_its_predecessor(kafka, driver, tmp_path):
+    topic = create_topic(driver, settings={"retention.ms": -1})
+    write_event_job(tmp_path, get_table_options(kafka, topic))
+    produce_events(driver, topic, [(1, 0), (11, 0), (21, 0)])
+    record_positions(tmp_path, 21)
+    produce_events(driver, topic, [(101, 0), (121, 0)])
+    run_until_watermark(tmp_path, 121)
+    produce_events(driver, topic, [(141, 0)])
+    run_until_watermark(tmp_path, 141, *SUCCESSOR_OPTIONS)
+    driver.delete_records(topic, 0, 1)
+    options = ["--store", "successor", "--from", "2024-01-01 00:01:40"]
+    assert "verified: 2 committed rows" in verify_job(tmp_path, *options)
+    assert_planted_errors_are_found(tmp_path, *options, marker="00:01:50")
+
+
+def test_an_outlier_in_a_first_record_is_found_beside_another_override(tmp_path):
+    """An upgraded job has this override at the first position of a table."""
+    write_partitions(tmp_path / "input", [map(format_event, [7200, *range(30)]), map(format_event, range(30))])
+    write_event_job(tmp_path)
+    override = {
+        "kind": "end_legacy_clock",
+        "table": "events",
+        "partition": 0,
+        "offset": 0,
+        "step": None,
+        "watermark": None,
+    }
+    (tmp_path / "overrides.jsonl").write_text(json.dumps(override) + "\n")
+    run_lockstep(tmp_path, "reference", "job.sql", "--overrides", "overrides.jsonl")
+    assert sorted(row["event_count"] for row in read_file_rows(tmp_path)) == [1, 20, 20, 20]
+
+
 @pytest.mark.parametrize("command", ["verify", "audit"])
 def test_a_job_that_an_earlier_release_has_stopped_is_replayed(command, tmp_path):
     archive_path = SAVEPOINT_DIRECTORY / "release-0.3.0-native.tar.xz"

@@ -3,14 +3,15 @@
 import dataclasses
 import json
 import re
+import subprocess
 
 import pytest
 from background_process import RunningJob
 from compacted_topics import COMPACTION_SETTINGS
-from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event
+from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_partitions
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, create_topic, get_table_options, write_job
-from lockstep_command import FAILED_STATUS, run_lockstep
+from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from server_process import wait_until
 from upsert_jobs import COLUMNS, TOTALS, get_upsert_options, produce_seconds
 
@@ -67,8 +68,9 @@ def test_planted_errors_in_a_topic_are_found(kafka, driver, tmp_path, may_be_com
     rewrite_topic(driver, topic, later)
     if may_be_compacted:
         run_lockstep(tmp_path, "verify", "job.sql")
-    else:
-        assert_verify_finds(tmp_path, "missing")
+    else:  # Retention could have left the same messages.
+        output = run_lockstep(tmp_path, "verify", "job.sql", expected_status=DIFFERENT_STATUS).stdout
+        assert "1 of 100 due rows are missing" in output and "cannot decide: the topic has deleted" in output
 
 
 def test_a_compacted_topic_is_verified(kafka, driver, tmp_path):
@@ -87,6 +89,39 @@ def test_a_compacted_topic_is_verified(kafka, driver, tmp_path):
         job.wait_until(has_lost_first_window, "compaction")
         job.stop()
     run_lockstep(tmp_path, "verify", "job.sql")
+
+    # The replaced windows are now required, and no deleted offset explains their absence.
+    driver.change_topic_settings(topics[1], {"cleanup.policy": "delete", "retention.ms": -1})
+    command = [BINARY, "verify", "job.sql"]
+    wait_until(lambda: subprocess.run(command, cwd=tmp_path, capture_output=True).returncode != 0, "the new policy")
+    assert_verify_finds(tmp_path, "missing")
+
+
+@pytest.mark.parametrize("has_window", [False, True])
+def test_a_null_raw_value_is_a_tombstone(kafka, driver, tmp_path, has_window):
+    topic = create_topic(driver, settings={"cleanup.policy": "compact,delete", "min.compaction.lag.ms": 3600_000})
+    write_partitions(tmp_path / "input", [[format_event(1, key) for key in range(2)]])
+    formats = {"key.format": "raw", "value.format": "raw", "value.fields-include": "EXCEPT_KEY"}
+    windows = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY window_start, window_end,"
+    rows = windows if has_window else "events GROUP BY"
+    query = f"SELECT CAST(k AS STRING), MAX(CASE WHEN k = 0 THEN 'gold' END) FROM {rows} k"
+    columns = "account STRING PRIMARY KEY NOT ENFORCED, plan STRING"
+    write_job(tmp_path, FILE_SOURCE, get_upsert_options(kafka, topic) | formats, EVENT_COLUMNS, columns, query)
+    run_lockstep(tmp_path, "run", "job.sql")
+    value, tombstone = sorted(driver.consume(topic), key=lambda message: message.key)
+    assert tombstone.value is None
+    run_lockstep(tmp_path, "verify", "job.sql")
+    rewrite_topic(driver, topic, [value])  # As after compaction.
+    run_lockstep(tmp_path, "verify", "job.sql")
+    planted_errors = [
+        ([value, tombstone, Message(None, key=value.key)], "missing"),
+        ([value, tombstone, Message("gold", key=tombstone.key)], "unexpected"),
+    ]
+    if has_window:
+        planted_errors.append(([value, tombstone, tombstone], "unexpected"))
+    for messages, finding in planted_errors:
+        rewrite_topic(driver, topic, messages)
+        assert_verify_finds(tmp_path, finding)
 
 
 @pytest.mark.parametrize("sets_timestamps", [False, True])
@@ -185,5 +220,8 @@ def test_a_skipped_message_is_not_required(kafka, driver, tmp_path):
     write_job(tmp_path, source, sink | {"sink.skip.rows": row_id}, EVENT_COLUMNS, columns, query)
     run_lockstep(tmp_path, "run", "job.sql")
     run_lockstep(tmp_path, "verify", "job.sql")
-    rewrite_topic(driver, topics[1], driver.consume(topics[1])[:-1])
+    write_job(tmp_path, source, sink, EVENT_COLUMNS, columns, query)
+    assert_verify_finds(tmp_path, "missing")
+    write_job(tmp_path, source, sink | {"sink.skip.rows": row_id}, EVENT_COLUMNS, columns, query)
+    driver.produce(topics[1], [Message(None, key=driver.consume(topics[1])[-1].key)])
     assert_verify_finds(tmp_path, "missing")

@@ -1,9 +1,11 @@
 """`verify` accepts the right output of a sink that has another sink of the job below its path."""
 
+import shutil
+
 import pytest
 from kafka_jobs import FILE_SINK, format_options
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
+from planted_errors import DIFFERENT_STATUS, assert_planted_errors_are_found
 
 
 def declare_table(name, path):
@@ -12,7 +14,7 @@ def declare_table(name, path):
 
 @pytest.mark.parametrize(
     "inner_path",
-    [pytest.param("output/totals/eu", marks=mark_known_bug(665)), "output/totals/region=eu", "output/eu"],
+    ["output/totals/eu", "output/totals/region=eu", "output/eu"],
     ids=["nested_path", "control_partition_path", "control_separate_path"],
 )
 def test_verify_attributes_the_files_of_a_nested_sink(inner_path, tmp_path):
@@ -26,3 +28,8 @@ def test_verify_attributes_the_files_of_a_nested_sink(inner_path, tmp_path):
     )
     run_lockstep(tmp_path, "run", "job.sql", timeout=60)
     run_lockstep(tmp_path, "verify", "job.sql", timeout=60)
+    for path in ("output/totals", inner_path):
+        assert_planted_errors_are_found(tmp_path, sink_path=path)
+    shutil.copytree(tmp_path / "output/totals", tmp_path / "backup")
+    (tmp_path / "backup").rename(tmp_path / "output/totals/backup")
+    run_lockstep(tmp_path, "verify", "job.sql", "--sink", "totals", expected_status=DIFFERENT_STATUS)

@@ -44,6 +44,12 @@ class KafkaSinkReader final : public SinkReader {
     return payloads;
   }
 
+  int64_t CountDeletedRows() const override {
+    int64_t offset_count = 0;
+    for (const KafkaPartition& partition : ListOutputPartitions()) offset_count += partition.start_offset;
+    return offset_count;
+  }
+
   void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const override {
     ReadKeyedRows([&](std::string_view payload, std::string_view attributes, int64_t /*sequence*/) {
       consume(payload, attributes);
