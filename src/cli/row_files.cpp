@@ -18,7 +18,7 @@
 namespace lockstep {
 namespace {
 
-constexpr const char* kFormatFileName = "_format.json";
+constexpr const char* kFormatFileName = ".format.json";
 constexpr const char* kLineFormatName = "json";
 
 nlohmann::json EncodeSchema(const Schema& schema) {
