@@ -1,6 +1,10 @@
 # Bug 469: `reference --store` gives versions records that the job never gave them
 
-The bug is open. A finished version is replayed over all later input, and a query over a shared operator from that operator's start. A record that their expressions cannot process fails the command.
+**How it showed.** A finished version was replayed over all later input, and a query over a shared operator from that operator's start. A record that their expressions could not process failed the command.
 
-Running finished versions in their own pass with `skips_failing_results` was tried, and its test still failed. `verify` also ends that pass at a recorded position, which `reference` should copy.
-A query over a shared operator needs a second start cut, from which the operators above the shared one receive rows.
+**Failed attempt.** Running finished versions in their own pass with `skips_failing_results` did not help, since an expression over a record is no result.
+
+**Fix.** A finished version has its own pass, which ends at the first recorded positions after its last checkpoint, as in `verify`.
+A failing result before a query's saved watermark is skipped: the job has passed it, so it either skipped it too or computed it before the query shared the operator. A later one still fails the command.
+
+**Test.** `test_later_records_do_not_fail_the_replay_of_a_former_version` and `test_earlier_records_do_not_fail_the_replay_of_a_query_over_a_shared_operator`.

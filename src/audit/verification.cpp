@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <asio/use_future.hpp>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
@@ -15,6 +16,7 @@
 #include "audit/replaced_rows.h"
 #include "audit/replay_input.h"
 #include "audit/replay_range.h"
+#include "audit/table_edits.h"
 #include "audit/unordered_scans.h"
 #include "audit/unpublished_rows.h"
 #include "checkpoint/audit_trail.h"
@@ -31,9 +33,11 @@
 #include "job_change/former_versions.h"
 #include "job_change/query_change.h"
 #include "plan/connector_traits.h"
+#include "plan/interval_joins.h"
 #include "plan/state_ttl.h"
 #include "plan/updating_results.h"
 #include "reference/driver/reference_engine.h"
+#include "reference/driver/table_reader.h"
 
 namespace lockstep {
 namespace {
@@ -47,6 +51,8 @@ struct ExpectedRows {
   std::vector<bool>
       is_skipped;  // For each row of the current pass, or empty: the sink withholds it, so `rows` lacks it.
   int64_t override_dependent_result_count = 0;
+  bool has_unresolved_state = false;             // See ReferenceQueryResult.
+  std::map<int, uint64_t> start_checkpoint_ids;  // See FindRetimedTable.
 
   void FinishPass(const ReferenceQueryResult& result) {
     for (size_t index = 0; index < result.is_complete_row.size(); ++index) {
@@ -55,6 +61,7 @@ struct ExpectedRows {
       is_saved.push_back(result.is_saved_row.at(index));
     }
     is_skipped.clear();
+    has_unresolved_state |= result.has_unresolved_state;
     override_dependent_result_count += result.override_dependent_result_count;
   }
 };
@@ -403,8 +410,10 @@ struct ReplayPass {
   auto operator<=>(const ReplayPass& other) const = default;
 };
 
-void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
-                 const std::vector<QueryRange>& queries, const ReplayPass& pass, ReferenceOptions& options) {
+// Returns the checkpoint at which the replay starts each table whose early input it skips.
+std::map<int, uint64_t> SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
+                                    const std::vector<QueryRange>& queries, const ReplayPass& pass,
+                                    ReferenceOptions& options) {
   ReplayRange range = pass.is_unordered ? ReplayRange() : FindReplayRange(store, job, plan, queries);
   proto::Manifest stop = job.manifest;
   if (range.stop) *stop.mutable_progress() = range.stop->progress();
@@ -412,11 +421,15 @@ void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& pl
   KeepScopePositions(pass.scan_scope, stop);
   if (pass.stops_at_cut) EraseIf(*stop.mutable_progress(), std::not_fn(&proto::PartitionProgress::is_ordered));
   SetInputs(stop, pass.is_unordered, options);
+  std::map<int, uint64_t> start_checkpoint_ids;
   for (auto& [table_index, start] : range.starts) {
     KeepScopePositions(pass.scan_scope, start);
     const auto is_ambiguous = [&](const auto& input) { return HasSeveralScanModes(start, input.first); };
-    if (std::ranges::none_of(options.inputs, is_ambiguous)) SetTableStart(start, table_index, options);
+    if (std::ranges::any_of(options.inputs, is_ambiguous)) continue;
+    SetTableStart(start, table_index, options);
+    start_checkpoint_ids[table_index] = start.checkpoint_id();
   }
+  return start_checkpoint_ids;
 }
 
 // Returns ReferenceOptions::saved_positions for the queries of `pass`.
@@ -692,6 +705,34 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const StoredJob& job, 
   return "";
 }
 
+// For a sink with differing rows: returns a fact of the job's run that the replay lacks, or an empty string.
+std::string FindUnreplayedFact(ObjectStore& store, const PhysicalPlan& plan, const StoredJob& job, const SinkRows& sink,
+                               const std::map<int, ExpectedRows>& expected, const std::set<int>& undecodable_indexes) {
+  for (const int query_index : sink.query_indexes) {
+    const ExpectedRows& rows = expected.at(query_index);
+    if (rows.has_unresolved_state && sink.result.unexpected_row_count != 0) {
+      return "an interval join has late rows whose results it may hold until its watermark next advances. Verify again "
+             "once the sink's completeness marker has advanced";
+    }
+    for (const auto& [index, table] : ListScannedTables(*plan.logical_plan.queries[query_index].root)) {
+      if (!undecodable_indexes.contains(index)) continue;
+      return fmt::format(
+          "the job has read records of table '{}' that its present definition rejects, and the store lacks the earlier "
+          "one. --from selects the windows after the edit",
+          table->name);
+    }
+    if (IsUnordered(plan, query_index)) continue;
+    if (const TablePtr table =
+            FindRetimedTable(store, job, plan.logical_plan, query_index, rows.start_checkpoint_ids)) {
+      return fmt::format(
+          "an edit has changed the WATERMARK of table '{}', and the store lacks the earlier one. --from selects the "
+          "windows after the edit",
+          table->name);
+    }
+  }
+  return "";
+}
+
 StoredJob ReadJobWithAllVersions(ObjectStore& store, const VerificationOptions& options) {
   StoredJob job = ReadStoredJob(store, options.job_name);
   job.manifest = InsertFormerVersions(std::move(job.manifest));
@@ -700,9 +741,9 @@ StoredJob ReadJobWithAllVersions(ObjectStore& store, const VerificationOptions& 
   return job;
 }
 
-}  // namespace
-
-Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
+// `plan` ignores the parse errors of the tables with `undecodable_indexes`.
+Verification ReplayAndCompare(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options,
+                              const std::set<int>& undecodable_indexes) {
   const StoredJob earlier_job = MigratePositions(plan, ReadJobWithAllVersions(store, options));
   const bool has_applied_all_rows = HasAppliedAllRows(store, earlier_job.manifest);
   std::map<int, SinkRows> sinks = ReadSinks(store, plan, earlier_job, options);
@@ -746,10 +787,13 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       reference.saved_watermarks[query_index] =
           saves_all_rows && is_same_checkpoint ? kMaxWatermark : GetSavedWatermark(earlier_job.manifest, query_index);
       if (saves_all_rows) reference.saved_positions[query_index] = GetSavedPositions(earlier_job.manifest, pass);
+      if (pass.stops_at_cut && !earlier_job.manifest.is_final() && ContainsIntervalJoin(*query.root))
+        reference.unresolved_watermarks[query_index] = GetSavedWatermark(earlier_job.manifest, query_index);
       if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
     if (job.manifest.checkpoint_id() == 0) continue;
-    SelectInput(store, job, plan.logical_plan, ranges, pass, reference);
+    const std::map<int, uint64_t> start_ids = SelectInput(store, job, plan.logical_plan, ranges, pass, reference);
+    for (const int query_index : reference.query_indexes) expected.at(query_index).start_checkpoint_ids = start_ids;
     const JobConnectors connectors = CreateConnectorsWithSkips(plan, pass.record_skips);
     RunReferenceQueries(plan, connectors, job.manifest, reference, expected);
     for (const LateRecord& record : dependence.FindDependentRecords(plan.logical_plan, connectors, reference)) {
@@ -770,10 +814,28 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       ReleaseReplacedRows(plan, sink, options.GetScope(table_index), expected);
       CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
       sink.result.undecided_reason = FindUndecidedReason(plan, job, sink, table_index, options, is_published);
+      if (sink.result.HasFinding())
+        sink.result.undecided_reason = FindUnreplayedFact(store, plan, job, sink, expected, undecodable_indexes);
     }
     verification.sinks.push_back(std::move(sink.result));
   }
   return verification;
+}
+
+}  // namespace
+
+// The job has passed every record that is replayed. If one cannot be decoded, then the table lacked the invalid column,
+// or ignored parse errors, when the job read it.
+Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
+  for (std::set<int> indexes;;) {
+    try {
+      if (indexes.empty()) return ReplayAndCompare(store, plan, options, indexes);
+      return ReplayAndCompare(store, IgnoreParseErrors(plan, indexes), options, indexes);
+    } catch (const DecodingError& error) {
+      if (!indexes.insert(error.table_index()).second) throw;
+      spdlog::warn("{}. The job has passed this record, so the replay ignores the table's parse errors", error.what());
+    }
+  }
 }
 
 }  // namespace lockstep

@@ -9,7 +9,9 @@
 #include "audit/consumed_skips.h"
 #include "audit/override_export.h"
 #include "audit/replay_input.h"
+#include "audit/replay_range.h"
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/query_records.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/query_selection.h"
@@ -91,34 +93,51 @@ nlohmann::ordered_json EncodeLateRecord(const LogicalPlan& plan, const LateRecor
           {"is_partial", record.lateness == Lateness::kPartial}};
 }
 
-// Queries that have read their input under the same values of 'scan.skip.records'.
+// Queries that have read the same input, under the same values of 'scan.skip.records'.
 struct ReferencePass {
   std::vector<int> query_indexes;
   JobConnectors connectors;
+  std::optional<proto::Manifest> stop;  // Of a former version, which later records could fail.
 };
 
-std::vector<ReferencePass> GroupQueriesBySkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
-                                               const JobConnectors& connectors, const std::vector<int>& query_indexes) {
-  std::map<std::map<int, std::string>, std::vector<int>> groups;
+std::vector<ReferencePass> GroupQueriesByInput(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
+                                               const std::vector<int>& query_indexes) {
+  std::map<std::pair<std::map<int, std::string>, uint64_t>, std::vector<int>> groups;
   for (const int index : query_indexes) {
-    const uint32_t scope = FindStoredScope(manifest, plan.logical_plan.queries[index]);
-    groups[FindEffectiveSkips(plan, manifest, index, scope, !IsUnordered(plan, index))].push_back(index);
+    const uint32_t scope = FindStoredScope(job.manifest, plan.logical_plan.queries[index]);
+    const proto::FormerVersion* version = FindFormerVersion(job.manifest.spec(), index);
+    groups[{FindEffectiveSkips(plan, job.manifest, index, scope, !IsUnordered(plan, index)),
+            version == nullptr ? 0 : version->last_checkpoint_id()}]
+        .push_back(index);
   }
   std::vector<ReferencePass> passes;
-  passes.reserve(groups.size());
-  for (const auto& [skips, indexes] : groups) {
-    passes.push_back({indexes, skips.empty() ? connectors : CreateConnectorsWithSkips(plan, skips)});
+  for (const auto& [key, indexes] : groups) {
+    const auto& [skips, last_checkpoint_id] = key;
+    ReferencePass& pass = passes.emplace_back(ReferencePass{indexes, CreateConnectorsWithSkips(plan, skips)});
+    if (last_checkpoint_id == 0) continue;
+    pass.stop = FindReplayRange(store, job, plan.logical_plan, {{indexes.front()}}).stop.value_or(job.manifest);
   }
   return passes;
 }
 
+void LimitInputs(const proto::Manifest& stop, std::map<int, TableInput>& inputs) {
+  for (auto& [table_index, input] : inputs) input.stop_positions.assign(input.partitions.size(), 0);
+  for (const proto::PartitionProgress& progress : stop.progress()) {
+    if (!progress.is_ordered() || !inputs.contains(progress.table_index())) continue;
+    int64_t& position = inputs.at(progress.table_index()).stop_positions.at(progress.partition_index());
+    position = std::max(position, progress.is_finished() ? kNoStopPosition : progress.position());
+  }
+}
+
 // The input counts are those of the pass that reads the most.
-ReferenceResult RunPasses(const LogicalPlan& plan, const std::vector<ReferencePass>& passes, ReferenceOptions options,
-                          const StagedOutputConsumer& consume) {
+ReferenceResult RunPasses(const LogicalPlan& plan, const std::vector<ReferencePass>& passes,
+                          const ReferenceOptions& options, const StagedOutputConsumer& consume) {
   ReferenceResult total;
   for (const ReferencePass& pass : passes) {
-    options.query_indexes = pass.query_indexes;
-    ReferenceResult result = RunReference(plan, pass.connectors, options, consume);
+    ReferenceOptions pass_options = options;
+    pass_options.query_indexes = pass.query_indexes;
+    if (pass.stop) LimitInputs(*pass.stop, pass_options.inputs);
+    ReferenceResult result = RunReference(plan, pass.connectors, std::move(pass_options), consume);
     total.input_row_count = std::max(total.input_row_count, result.input_row_count);
     total.malformed_record_count = std::max(total.malformed_record_count, result.malformed_record_count);
     std::erase_if(result.outliers,
@@ -144,6 +163,8 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
   job.connectors = plan.connectors;
   job.plan = plan.logical_plan;
   for (const int query_index : options.query_indexes) {
+    // The job has skipped a failing result before this, or computed it before the query shared an operator.
+    options.passed_watermarks[query_index] = GetSavedWatermark(stored_job.manifest, query_index);
     for (const auto& [index, table] : ListScannedTables(*job.plan.queries[query_index].root)) {
       if (options.inputs.contains(index)) continue;
       options.inputs[index] = ReplayConsumedInput(kLostInputRemedy, [&] {
@@ -151,8 +172,7 @@ std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, 
       });
     }
   }
-  std::vector<ReferencePass> passes =
-      GroupQueriesBySkips(plan, stored_job.manifest, job.connectors, options.query_indexes);
+  std::vector<ReferencePass> passes = GroupQueriesByInput(*store, stored_job, plan, options.query_indexes);
   check_input = [store, stored_job, options, passes, &job] {
     for (const ReferencePass& pass : passes) {
       CheckRemovedInput(*store, stored_job, job.plan, pass.connectors, options, kLostInputRemedy);
@@ -207,10 +227,9 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
     std::unique_ptr<OutputWriter>& writer = writers[get_sink(query_index)];
     if (!writer) writer = CreateWriter(job, *get_sink(query_index), arguments.output_directory, publishing_job);
   }
-  const ReferenceResult result =
-      RunPasses(job.plan, passes, std::move(options), [&](int query_index, std::string staged_bytes) {
-        writers.at(get_sink(query_index))->Write(std::move(staged_bytes));
-      });
+  const ReferenceResult result = RunPasses(job.plan, passes, options, [&](int query_index, std::string staged_bytes) {
+    writers.at(get_sink(query_index))->Write(std::move(staged_bytes));
+  });
   check_input();  // Compaction may have overtaken the replay.
   for (const auto& [sink, writer] : writers) {
     int64_t watermark = kMaxWatermark;

@@ -7,6 +7,7 @@
 
 #include "checkpoint/stored_message.h"
 #include "expression/function_call.h"
+#include "plan/interval_joins.h"
 #include "plan/lookback.h"
 #include "plan/result_bounds.h"
 #include "shadow/sink_comparison.h"
@@ -56,12 +57,6 @@ LogicalNodePtr FilterInputs(const LogicalNodePtr& node, std::span<const Expressi
     for (LogicalNodePtr& input : copy.inputs) input = FilterInputs(input, filters, scan_filters);
   }
   return std::make_shared<const LogicalNode>(std::move(copy));
-}
-
-// The rows and timers of all keys decide whether an interval join still matches a late row.
-bool HasIndependentKeys(const LogicalNode& node) {
-  return !std::holds_alternative<IntervalJoinNode>(node.operation) &&
-         std::ranges::all_of(node.inputs, [](const LogicalNodePtr& input) { return HasIndependentKeys(*input); });
 }
 
 // Returns the output columns by which the rows are sampled; none if the sink has no integer or STRING key.
@@ -122,7 +117,8 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   }
   if (!EmitsRowsAtOnce(*layout->root)) scope.max_watermark = scope.max_event_time;
   std::vector<int> key_columns;
-  if (selection.sample_divisor > 1 && HasIndependentKeys(*layout->root))
+  // The rows and timers of all keys decide whether an interval join still matches a late row.
+  if (selection.sample_divisor > 1 && !ContainsIntervalJoin(*layout->root))
     key_columns = SampleQueries(*layout, selection.sample_divisor, plan, scope);
 
   scope.is_ignored_row = [=, is_foreign_row = scope.is_ignored_row,

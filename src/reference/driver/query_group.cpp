@@ -7,6 +7,7 @@
 #include "connectors/scan_scope.h"
 #include "plan/failing_result_policy.h"
 #include "plan/fingerprint.h"
+#include "plan/interval_joins.h"
 #include "plan/updating_results.h"
 #include "reference/driver/append_order.h"
 #include "reference/driver/watermark_order.h"
@@ -16,15 +17,21 @@
 namespace lockstep {
 namespace {
 
-// One query's operators and the encoding of its output.
+bool HasStateAboveIntervalJoin(const LogicalNode& node) {
+  return std::ranges::any_of(node.inputs, [&](const LogicalNodePtr& input) {
+    return IsStateful(node) ? ContainsIntervalJoin(*input) : HasStateAboveIntervalJoin(*input);
+  });
+}
+
 // Records which of a query's output rows are due at or before a watermark. Without one it records nothing.
 class DueRows {
  public:
   explicit DueRows(std::optional<int64_t> limit = std::nullopt) : limit_(limit) {}
 
   // `watermark` is that of the row's branch before the current step.
-  void AddRow(int64_t watermark, bool is_due_by_position = false) {
-    if (limit_) is_due_.push_back(is_due_by_position || watermark < *limit_ || *limit_ == kMaxWatermark);
+  void AddRow(int64_t watermark, bool is_resolved, bool is_due_by_position = false) {
+    if (limit_)
+      is_due_.push_back(is_resolved && (is_due_by_position || watermark < *limit_ || *limit_ == kMaxWatermark));
   }
 
   // The rows from `first_row` on were emitted when their branch rose to `watermark`.
@@ -40,11 +47,13 @@ class DueRows {
   std::vector<bool> is_due_;
 };
 
+// One query's operators and the encoding of its output.
 class QueryRunner final : public RowCollector {
  public:
   QueryRunner(const ReferenceJob& job, int query_index)
       : query_index_(query_index),
         has_state_(ContainsStatefulNode(*job.plan.queries[query_index].root)),
+        has_state_above_interval_join_(HasStateAboveIntervalJoin(*job.plan.queries[query_index].root)),
         skips_failing_results_(job.options.skips_failing_results || SkipsFailingResults(job.plan)),
         options_(job.options),
         consume_(job.consume),
@@ -83,8 +92,9 @@ class QueryRunner final : public RowCollector {
 
   void OutputRow(Row row) {
     ++result_.output_row_count;
-    complete_rows_.AddRow(branch_watermark_);
-    saved_rows_.AddRow(branch_watermark_, is_record_saved_);
+    const bool is_resolved = !is_record_unresolved_ && !result_.has_unresolved_state;
+    complete_rows_.AddRow(branch_watermark_, is_resolved);
+    saved_rows_.AddRow(branch_watermark_, is_resolved, is_record_saved_);
     output_rows_.push_back(std::move(row));
     if (output_rows_.size() == options_.output_batch_row_count) FlushOutput();
   }
@@ -187,12 +197,19 @@ class QueryRunner final : public RowCollector {
 
   void CountLateRow(Lateness lateness) {
     ++(lateness == Lateness::kDropped ? result_.late_row_count : result_.partly_late_row_count);
+    const auto unresolved = options_.unresolved_watermarks.find(query_index_);
+    if (unresolved == options_.unresolved_watermarks.end() || branch_watermark_ < unresolved->second) return;
+    is_record_unresolved_ = true;
+    result_.has_unresolved_state |= has_state_above_interval_join_;
   }
 
   template <typename Function>
   void RunOperators(const Function& function) {
-    FailingResultScope scope(skips_failing_results_);
+    const auto passed = options_.passed_watermarks.find(query_index_);
+    FailingResultScope scope(skips_failing_results_ ||
+                             (passed != options_.passed_watermarks.end() && branch_watermark_ < passed->second));
     function();
+    is_record_unresolved_ = false;
     result_.skipped_result_count += std::ssize(scope.TakeSkippedResults());
   }
 
@@ -244,6 +261,7 @@ class QueryRunner final : public RowCollector {
 
   int query_index_;
   bool has_state_;
+  bool has_state_above_interval_join_;
   bool skips_failing_results_;
   const ReferenceOptions& options_;
   const StagedOutputConsumer& consume_;
@@ -257,6 +275,7 @@ class QueryRunner final : public RowCollector {
   std::map<int64_t, int64_t> start_positions_;  // By partition id.
   std::map<int64_t, int64_t> saved_positions_;  // Likewise.
   bool is_record_saved_ = false;                // By those, for the record that is being processed.
+  bool is_record_unresolved_ = false;           // See ReferenceOptions::unresolved_watermarks.
   DueRows complete_rows_;
   DueRows saved_rows_;
   int64_t branch_watermark_ = kMinWatermark;  // Before the current row or watermark.

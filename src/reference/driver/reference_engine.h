@@ -47,6 +47,11 @@ struct ReferenceOptions {
   bool skips_failing_results = false;          // Even if the plan lacks the setting (types/failing_results.h).
   std::map<int, int64_t> complete_watermarks;  // By query index, for `is_complete_row`.
   std::map<int, int64_t> saved_watermarks;     // Likewise for `is_saved_row`.
+  // By query index: failing results before this watermark are skipped, whatever the settings.
+  std::map<int, int64_t> passed_watermarks;
+  // By query index: a job's interval joins have yet to resolve the late rows at this watermark or a later one. The rows
+  // that depend on those are neither complete nor saved.
+  std::map<int, int64_t> unresolved_watermarks;
   // The job had fired every due window at those watermarks. Otherwise a row that joins a later result is not due.
   bool is_drained = false;
   // By query index and partition id: the rows that a record before this position emits count as saved too. In a query
@@ -77,6 +82,7 @@ struct ReferenceQueryResult {
   int64_t late_result_count = 0;                // Drops of rows that an earlier operator produced.
   int64_t override_dependent_result_count = 0;  // Reports of such rows by an operator that had skipped an idle input.
   int64_t skipped_result_count = 0;
+  bool has_unresolved_state = false;  // An operator above the join has received such rows, or may have.
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };
 

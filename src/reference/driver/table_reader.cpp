@@ -29,6 +29,7 @@ int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field) {
 TableReader::TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields,
                          const RowSample& sample)
     : table_name_(table.name),
+      table_index_(table.table_index),
       source_(source),
       fields_(std::move(fields)),
       session_(source.OpenSession(kReferenceSessionBytes)) {
@@ -77,7 +78,12 @@ DecodedRows TableReader::DecodeAllRows(const RecordChunk& chunk) {
   std::unique_ptr<ChunkDecoder> decoder = std::move(idle_decoders_.back());
   idle_decoders_.pop_back();
   lock.unlock();
-  DecodedRows decoded = decoder->Decode(chunk);
+  DecodedRows decoded;
+  try {
+    decoded = decoder->Decode(chunk);
+  } catch (const JobError& error) {
+    throw DecodingError(table_index_, error);
+  }
   lock.lock();
   idle_decoders_.push_back(std::move(decoder));
   return decoded;

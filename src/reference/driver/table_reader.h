@@ -33,6 +33,17 @@ struct SampledRows {
   int64_t malformed_record_count = 0;
 };
 
+// A record does not match the definition of its table.
+class DecodingError : public JobError {
+ public:
+  DecodingError(int table_index, const JobError& cause) : JobError(cause), table_index_(table_index) {}
+
+  int table_index() const { return table_index_; }
+
+ private:
+  int table_index_;
+};
+
 // Decodes some fields of one table and evaluates its WATERMARK expression. Thread-safe.
 class TableReader {
  public:
@@ -45,6 +56,7 @@ class TableReader {
   std::optional<int64_t> ComputeWatermark(const Row& row) const;
   std::optional<int64_t> ComputeEventTime(const Row& row) const;
 
+  // Throws DecodingError.
   SampledRows DecodeChunk(const RecordChunk& chunk);
 
   bool IsSampled() const { return !filters_.empty(); }
@@ -61,6 +73,7 @@ class TableReader {
   RowEntry ClassifyRow(const Row& row, int64_t position) const;
 
   const std::string table_name_;
+  const int table_index_;
   const Source& source_;
   std::vector<FieldPath> fields_;
   RowEvaluator watermark_;

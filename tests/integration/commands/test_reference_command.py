@@ -71,4 +71,4 @@ def test_records_before_a_change_of_order_do_not_move_the_clock(position, tmp_pa
     override = {"kind": "start_append_order", "table": "events", "partition": 0, "watermark": 0}
     (tmp_path / "overrides.jsonl").write_text(json.dumps(override | position))
     run_lockstep(tmp_path, "reference", "job.sql", "--overrides=overrides.jsonl", "--output-directory=expected")
-    assert [path.read_text() for path in (tmp_path / "expected/results").iterdir()] == ["a\nb\nc\n"]
+    assert [path.read_text() for path in (tmp_path / "expected/results").glob("part-*")] == ["a\nb\nc\n"]

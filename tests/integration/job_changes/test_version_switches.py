@@ -227,7 +227,6 @@ def test_an_edit_that_would_discard_an_outgoing_version_is_refused(topic, tmp_pa
     run_lockstep(tmp_path, "run", "job.sql", "--dry-run", "--open-windows", "discard")
 
 
-@mark_known_bug(469)
 def test_later_records_do_not_fail_the_replay_of_a_former_version(topic, tmp_path):
     tables = topic.declare_table() + declare_sink("totals")
     topic.produce_seconds(range(15))
@@ -243,7 +242,6 @@ def test_later_records_do_not_fail_the_replay_of_a_former_version(topic, tmp_pat
     assert read_rows(tmp_path / "replay") == read_rows(tmp_path) == [(0, 20), (10, 20), (20, 10), (30, 10)]
 
 
-@mark_known_bug(469)
 def test_earlier_records_do_not_fail_the_replay_of_a_query_over_a_shared_operator(topic, tmp_path):
     sql = topic.declare_table() + declare_sink("totals") + declare_sink("added") + VIEWS["deduplication"]
     sql += format_insert("totals", "derived", "SUM(price)")
@@ -255,6 +253,9 @@ def test_earlier_records_do_not_fail_the_replay_of_a_query_over_a_shared_operato
     run_until_window(tmp_path, sql, "added", 20, "--allow-changes")
     run_lockstep(tmp_path, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "replay/output")
     assert read_rows(tmp_path / "replay", "added") == [(20, 20)]
+    topic.produce_seconds(range(35, 45), price=0)  # The job has not passed these.
+    arguments = ["reference", "job.sql", "--store", ".lockstep", "--output-directory", "replay/output"]
+    assert "division by zero" in run_lockstep(tmp_path, *arguments, expected_status=3).stderr
 
 
 @pytest.mark.parametrize(

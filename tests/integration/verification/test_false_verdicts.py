@@ -9,7 +9,15 @@ import pytest
 from adoption_jobs import VIEWS
 from background_process import RunningJob
 from cutover_jobs import DIFFERENT_STATUS
-from event_jobs import FILE_SOURCE, format_count_query, format_event, verify_job, write_event_job, write_partitions
+from event_jobs import (
+    EVENT_COLUMNS,
+    FILE_SOURCE,
+    format_count_query,
+    format_event,
+    verify_job,
+    write_event_job,
+    write_partitions,
+)
 from kafka_driver import Message
 from kafka_jobs import (
     FILE_SINK,
@@ -25,9 +33,10 @@ from known_bugs import mark_known_bug
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from planted_errors import assert_planted_errors_are_found
 from recorded_savepoints import SAVEPOINT_DIRECTORY, write_input
-from replay_jobs import produce_events, record_positions, run_until_watermark
+from replay_jobs import get_timestamp, produce_events, record_positions, run_until_watermark
 from successor_jobs import SUCCESSOR_OPTIONS
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
+from upsert_jobs import get_upsert_options
 
 pytestmark = pytest.mark.xdist_group("false_verdicts")
 
@@ -40,6 +49,11 @@ JOIN_COLUMNS = (
 def get_verdict(directory):
     result = subprocess.run([BINARY, "verify", "job.sql"], cwd=directory, capture_output=True, text=True, timeout=120)
     return result.stdout.splitlines()[-1].partition(":")[0]
+
+
+def produce_records(driver, topic, events):
+    messages = [Message(format_event(time, key), timestamp=get_timestamp(arrival)) for arrival, time, key in events]
+    driver.produce(topic, messages)
 
 
 def declare_join_tables(options=None):
@@ -71,7 +85,6 @@ def test_a_row_that_is_lost_to_an_idle_override_is_not_verified(kafka, driver, t
     assert run_lockstep(tmp_path, "verify", "job.sql", "--trust-overrides").stdout.endswith("1 late records depend\n")
 
 
-@mark_known_bug(592, is_deterministic=False)
 def test_records_before_an_edit_are_not_decoded_with_an_added_column(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
     sql = topic.declare_table() + declare_sink("totals") + format_insert("totals")
@@ -82,6 +95,25 @@ def test_records_before_an_edit_are_not_decoded_with_an_added_column(kafka, driv
     run_until_window(tmp_path, sql, "added", 20, "--allow-changes")
     assert read_totals(tmp_path, "added") == {20: 10}
     verify_job(tmp_path)
+    assert_planted_errors_are_found(tmp_path, sink_path="output/added", verdict="incomplete")
+
+
+def test_an_edit_of_the_event_time_is_no_difference_for_a_query_that_is_added_later(kafka, driver, tmp_path):
+    """The first records have a `received_ms` that is an hour ahead, which the replay takes for their event time."""
+    topic = EventTopic(kafka, driver)
+    sql = topic.declare_table(options={"scan.order": "watermark"}) + declare_sink("totals") + format_insert("totals")
+    topic.produce_seconds(range(15), received_ms=START_MS + 3_600_000)
+    run_until_window(tmp_path, sql, "totals", 0)
+    sql = sql.replace("TO_TIMESTAMP_LTZ(ms", "TO_TIMESTAMP_LTZ(received_ms")
+    for seconds in range(15, 35):
+        topic.produce_seconds([seconds], received_ms=START_MS + 1000 * seconds)
+    run_until_window(tmp_path, sql, "totals", 20, "--allow-changes")
+    for seconds in range(35, 55):
+        topic.produce_seconds([seconds], received_ms=START_MS + 1000 * seconds)
+    run_until_window(tmp_path, sql + declare_sink("added") + format_insert("added"), "added", 40, "--allow-changes")
+    assert read_totals(tmp_path, "added") == {40: 10}
+    output = verify_job(tmp_path, "--sink", "added", expected_status=DIFFERENT_STATUS)
+    assert "cannot decide: an edit has changed the WATERMARK" in output
 
 
 @mark_known_bug(592, is_deterministic=False)
@@ -102,8 +134,7 @@ def test_a_query_over_a_shared_deduplication_is_verified_after_an_edit_of_the_wa
     assert "verified" in run_lockstep(tmp_path, "verify", "job.sql", "--sink", "added").stdout
 
 
-@mark_known_bug(594, is_deterministic=False)
-def test_a_stopped_total_over_an_outer_interval_join_is_verified(database, tmp_path):
+def test_a_stopped_total_over_an_outer_interval_join_is_no_difference(database, tmp_path):
     """The second partition of `wins` ends early and then holds the watermark."""
     generator = random.Random(1)
     for name, interval_ms, durations_ms in [("bids", 20, [900_000, 900_000]), ("wins", 80, [900_000, 12_000])]:
@@ -119,7 +150,51 @@ def test_a_stopped_total_over_an_outer_interval_join_is_verified(database, tmp_p
     with RunningJob(tmp_path, "--batch-size", 2) as job:
         job.wait_until(lambda: database.execute_sql("SELECT k FROM totals WHERE bid_count > 700"), "700 bids")
         job.stop()
+    assert get_verdict(tmp_path) != "different"
+    run_job(tmp_path)
     assert get_verdict(tmp_path) == "verified"
+
+
+@pytest.mark.parametrize("has_total", [False, True])
+def test_a_late_match_is_due_once_the_watermark_of_its_join_has_advanced(kafka, driver, tmp_path, has_total):
+    """The join still has the row at 8 when its late partner arrives, since the row at 12 has set the key's timer."""
+    topics = [create_topic(driver, settings={"retention.ms": -1}) for _ in range(3)]
+    bids, wins = (format_options(get_table_options(kafka, topic)) for topic in topics[:2])
+    sink, key, values = FILE_SINK, "", "b.k"
+    if has_total:
+        sink, key, values = get_upsert_options(kafka, topics[2]), "PRIMARY KEY NOT ENFORCED", "1"
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE bids ({EVENT_COLUMNS}) WITH ({bids});
+        CREATE TABLE wins ({EVENT_COLUMNS}) WITH ({wins});
+        CREATE TABLE results (k BIGINT {key}, total BIGINT) WITH ({format_options(sink)});
+        INSERT INTO results SELECT {values}, {"SUM(b.k)" if has_total else "w.k"}
+        FROM bids b JOIN wins w ON b.k = w.k AND w.t BETWEEN b.t AND b.t + INTERVAL '2' SECOND;""")
+
+    def run_until_match(bid_events, win_events, min_total):
+        for topic, events in zip(topics, (bid_events, win_events), strict=False):
+            produce_records(driver, topic, events)
+        with RunningJob(tmp_path) as job:
+            job.wait_until(lambda: get_total() >= min_total, "the match")
+            job.stop()
+
+    def get_total():
+        if not has_total:
+            return sum(row["total"] for row in read_file_rows(tmp_path))
+        return max((json.loads(message.value)["total"] for message in driver.consume(topics[2])), default=0)
+
+    # Each event has its arrival time, event time and key. The last ones of a run hold the watermark.
+    bid_events = [(1, 1, 10), (2, 12, 1), (3, 8, 1), (4, 13, 20), (7, 13, 100), (9, 13, 30)]
+    run_until_match(bid_events, [(1, 1, 10), (4, 13, 40), (6, 10, 1), (7, 13, 100), (9, 13, 50)], 110)
+    assert get_verdict(tmp_path) != "different"
+    if not has_total:
+        assert_planted_errors_are_found(tmp_path, marker='"k":100')
+    run_until_match([(10, 30, 1000), (12, 40, 60)], [(10, 30, 1000), (12, 40, 70)], 1111)
+    assert get_verdict(tmp_path) == "verified"
+    if not has_total:
+        assert_planted_errors_are_found(tmp_path, marker='"k":1,')
+        return
+    driver.produce(topics[2], [Message('{"k":1,"total":1110}', key='{"k":1}')])
+    assert get_verdict(tmp_path) == "different"
 
 
 def test_a_sample_of_an_interval_join_with_late_records_is_verified(tmp_path):
@@ -215,7 +290,7 @@ def test_an_outlier_in_a_first_record_is_found_beside_another_override(tmp_path)
         "partition": 0,
         "offset": 0,
         "step": None,
-        "watermark": None,
+        "watermark": 0,
     }
     (tmp_path / "overrides.jsonl").write_text(json.dumps(override) + "\n")
     run_lockstep(tmp_path, "reference", "job.sql", "--overrides", "overrides.jsonl")

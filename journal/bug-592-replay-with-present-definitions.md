@@ -1,0 +1,18 @@
+# Bug 592: `verify` replays an edited job with the tables' present definitions
+
+Found by the tester of edits. A part of it is open.
+
+**How it showed.** After a column was added in which old records had another type, `verify` failed for every sink. After an edit of the event time or of the delay, it rejected the right rows of a query that was added later.
+
+**Cause.** The store has only the present definitions. The position history has their fingerprints, and a start cut has only positions.
+
+**Fix.** The job has passed every replayed record. So if one cannot be decoded, the replay is repeated with `ignore-parse-errors` for that table, and equal rows are verified.
+A difference is then undecided. So is one of a query whose table had another event time in the position history, or another watermark since the query's start.
+
+**Cost.** In both cases a real error gives `incomplete`, with its rows, unless `--from` starts the replay after the edit.
+
+**Open.** The second case should be verified, and `reference --store` still gives other rows in it or fails in the first. That needs each earlier definition in the store, with the positions up to which it applied; it was not attempted.
+Nor was a third form: a partition that appears during the stop for a change to append order holds the watermark of the replayed prefix, and `verify` then counts a record that was late.
+
+**Test.** `test_records_before_an_edit_are_not_decoded_with_an_added_column` and `test_an_edit_of_the_event_time_is_no_difference_for_a_query_that_is_added_later`.
+`test_a_query_over_a_shared_deduplication_is_verified_after_an_edit_of_the_watermark` is an expected failure.
