@@ -184,7 +184,7 @@ def test_a_late_match_is_due_once_the_watermark_of_its_join_has_advanced(kafka, 
 
     # Each event has its arrival time, event time and key. The last ones of a run hold the watermark.
     bid_events = [(1, 1, 10), (2, 12, 1), (3, 8, 1), (4, 13, 20), (7, 13, 100), (9, 13, 30)]
-    run_until_match(bid_events, [(1, 1, 10), (4, 13, 40), (6, 10, 1), (7, 13, 100), (9, 13, 50)], 110)
+    run_until_match(bid_events, [(1, 1, 10), (4, 10, 40), (5, 13, 41), (6, 9, 1), (7, 13, 100), (9, 13, 50)], 110)
     assert get_verdict(tmp_path) != "different"
     if not has_total:
         assert_planted_errors_are_found(tmp_path, marker='"k":100')
