@@ -11,8 +11,10 @@ A difference is then undecided. So is one of a query whose table had another eve
 
 **Cost.** In both cases a real error gives `incomplete`, with its rows, unless `--from` starts the replay after the edit.
 
-**Open.** The second case should be verified, and `reference --store` still gives other rows in it or fails in the first. That needs each earlier definition in the store, with the positions up to which it applied; it was not attempted.
-Nor was a third form: a partition that appears during the stop for a change to append order holds the watermark of the replayed prefix, and `verify` then counts a record that was late.
+**A third form.** A partition that appeared during the stop for a change to append order held the watermark of the replayed prefix, so the reference counted a record that had been late.
+A partition without a row or an advance in the prefix now starts at the watermark of its `start_append_order`. Had it held the job's watermark, that would be the least value.
 
-**Test.** `test_records_before_an_edit_are_not_decoded_with_an_added_column` and `test_an_edit_of_the_event_time_is_no_difference_for_a_query_that_is_added_later`.
+**Open.** The second case should be verified, and `reference --store` still gives other rows in it or fails in the first. That needs each earlier definition in the store, with the positions up to which it applied; it was not attempted.
+
+**Test.** `test_a_partition_that_appears_at_a_change_of_order_has_held_no_watermark`, `test_records_before_an_edit_are_not_decoded_with_an_added_column` and `test_an_edit_of_the_event_time_is_no_difference_for_a_query_that_is_added_later`.
 `test_a_query_over_a_shared_deduplication_is_verified_after_an_edit_of_the_watermark` is an expected failure.

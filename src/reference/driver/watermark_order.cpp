@@ -38,6 +38,9 @@ class WatermarkOrderMerger {
         if (entry.kind == WatermarkOverride::Kind::kOutlier) partition.outlier_positions.insert(entry.position);
         if (entry.kind == WatermarkOverride::Kind::kAdvance) partition.advances.push_back(entry);
       }
+      // A partition that had held the table's watermark would end without one. This one appeared after the last row.
+      if (partition.end != nullptr && partition.advances.empty() && !partition.PeekPosition())
+        RaiseWatermark(partition, partition.end->watermark);
       ScheduleOrEnd(partition);
     }
   }

@@ -34,6 +34,7 @@ from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from planted_errors import assert_planted_errors_are_found
 from recorded_savepoints import SAVEPOINT_DIRECTORY, write_input
 from replay_jobs import get_timestamp, produce_events, record_positions, run_until_watermark
+from server_process import wait_until
 from successor_jobs import SUCCESSOR_OPTIONS
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 from upsert_jobs import get_upsert_options
@@ -114,6 +115,22 @@ def test_an_edit_of_the_event_time_is_no_difference_for_a_query_that_is_added_la
     assert read_totals(tmp_path, "added") == {40: 10}
     output = verify_job(tmp_path, "--sink", "added", expected_status=DIFFERENT_STATUS)
     assert "cannot decide: an edit has changed the WATERMARK" in output
+
+
+def test_a_partition_that_appears_at_a_change_of_order_has_held_no_watermark(kafka, driver, tmp_path):
+    topic = create_topic(driver, settings={"retention.ms": -1})
+    write_event_job(tmp_path, get_table_options(kafka, topic) | {"scan.order": "watermark"})
+    produce_events(driver, topic, [(1, 0), (15, 0), (3, 0), (16, 0)])
+    run_until_watermark(tmp_path, 16)
+    driver.grow_topic(topic, 2)
+    wait_until(lambda: len(driver.describe_partitions(topic)) == 2, "the added partition")
+    for partition in range(2):
+        produce_events(driver, topic, [(25, 0), (30, 0)], partition)
+    write_event_job(tmp_path, get_table_options(kafka, topic) | {"scan.order": "append"})
+    run_until_watermark(tmp_path, 25, "--allow-changes")
+    assert sorted(row["event_count"] for row in read_file_rows(tmp_path)) == [1, 2]
+    verify_job(tmp_path)
+    assert_planted_errors_are_found(tmp_path)
 
 
 @mark_known_bug(592, is_deterministic=False)
