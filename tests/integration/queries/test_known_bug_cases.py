@@ -13,7 +13,7 @@ MARKS_BY_PREFIX = {
     "half_pair_beside_row_number": mark_known_bug(715),
     "idle": mark_known_bug(85),
     "implicit_cast_above_union": mark_known_bug(714),
-    "number_text_to_tinyint": mark_known_bug(366),
+    "lookup_above_over": mark_known_bug(732),
 }
 
 
