@@ -26,5 +26,7 @@ docs/functions.md lists the stops. The two cases are in `tests/failing_cases`, w
 
 Wrong guesses, both found by those queries: that only the cast column keeps its NULL, and that the guard of LAG always surrounds its value (a test for NULL moves into it).
 
+A select list with a ROW_NUMBER is left out, since Flink computes it below that operator, as in [bug 715](bug-715-half-pair-beside-row-number.md).
+
 It stays open in a view or subquery, where the value depends on whether Flink merges the projections, and in conditions, COALESCE, constructors and below state, where it depends on its simplifications.
 The cases `lag_not_null_default_of_null_value` and `undeclared_nulls_in_select_list` failed before; `tests/failing_cases` has the rest.

@@ -29,6 +29,12 @@ bool ProjectsUndeclaredNull(const RelationPtr& relation) {
          std::ranges::any_of(relation->inputs, ProjectsUndeclaredNull);
 }
 
+// Flink computes the select list that has a ROW_NUMBER below that operator, and so before the sink's casts.
+bool FiltersRank(const Relation& relation) {
+  if (std::holds_alternative<FilterRelation>(relation.operation)) return FiltersRank(*relation.inputs.at(0));
+  return std::holds_alternative<RankRelation>(relation.operation);
+}
+
 // Whether Flink's `call` is NULL for a NULL argument, and its planner does not reduce it for NOT NULL ones.
 bool IsStrict(const Expression& call) {
   static const std::set<std::string_view> kNames = {"+",   "-",      "*",        "/",           "||",    "ABS",  "CAST",
@@ -70,7 +76,7 @@ LogicalNodePtr ResolveSelectedNulls(const LogicalNodePtr& root, const SinkInput&
   const RelationPtr& below = select.inputs.at(0);
   const bool has_over = std::holds_alternative<ProjectRelation>(below->operation) &&
                         std::holds_alternative<OverRelation>(below->inputs.at(0)->operation);
-  if (ProjectsUndeclaredNull(has_over ? below->inputs.at(0) : below)) return root;
+  if (FiltersRank(*below) || ProjectsUndeclaredNull(has_over ? below->inputs.at(0) : below)) return root;
   const Expressions& sink_columns = std::get<ProjectRelation>(input.relation->operation).expressions;
   auto node = std::make_shared<LogicalNode>(*root);
   Expressions& projections = std::get<CalcNode>(node->operation).projections;

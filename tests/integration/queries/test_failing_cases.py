@@ -8,6 +8,7 @@ from lockstep_command import FAILED_STATUS, PROJECT_ROOT, prepare_job, read_comm
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "failing_cases"
 EXPECTED_REWRITES = {
     "lag_not_null_default_in_view": "write COALESCE(LAG(value, offset) OVER ..., default)",
+    "not_null_overflow_beside_row_number": "widen the DECIMAL, or use TRY_CAST",
     "not_null_overflow_that_flink_keeps": "widen the DECIMAL, or use TRY_CAST",
 }
 
