@@ -623,8 +623,8 @@ class QueryChanges {
     }
     EraseContinuedBranches(earlier, current);
     constexpr std::string_view kRemedy =
-        "Keep that query's table, change the filters of one table in each edit, give this query a new sink, or repeat "
-        "the edit once both tables have read all input";
+        "Keep that query's table, give this query a new sink, or repeat the edit once both tables have read all input. "
+        "Dividing it into several edits does not transfer the records between their positions";
     CheckBranchPositions(plan_.logical_plan, earlier, current, kRemedy);
 
     const auto count_readers = [](const OutputBranches& branches, const proto::TablePositions& table) {

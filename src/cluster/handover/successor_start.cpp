@@ -98,9 +98,10 @@ void CheckBranchesContinue(const proto::Manifest& predecessor, const PhysicalPla
   }
   for (const auto& [ended, started] : related_sinks) EraseContinuedBranches(*ended, *started);
   for (const auto& [ended, started] : related_sinks) {
-    CheckBranchPositions(plan.logical_plan, *ended, *started,
-                         "Change the queries of one table in each run, or first run the earlier queries once more "
-                         "with the same end offsets in both tables");
+    CheckBranchPositions(
+        plan.logical_plan, *ended, *started,
+        "First run the earlier queries once more with the same end offsets in both tables. Dividing the change among "
+        "several runs does not transfer the records between their ends");
   }
 }
 

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from background_process import RunningJob
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages
+from known_bugs import mark_known_bug
 from lockstep_command import BINARY, REFUSED_STATUS, read_committed_rows, run_lockstep
 
 END_OPTIONS = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:6"}
@@ -183,3 +184,19 @@ def test_only_an_existing_sink_column_can_be_taken_over(kafka, driver, tmp_path)
     ]:
         write_job([f"SELECT {event_values} FROM events", f"SELECT {copied_values} FROM copied"], columns)
         assert ("records in 'results'" in preview_edit(tmp_path, expected_status)) == (expected_status != 0)
+
+
+@pytest.mark.parametrize(
+    "narrowed_queries",
+    [[], pytest.param(["SELECT id, 0 FROM events WHERE id < 0"], marks=mark_known_bug(702))],
+    ids=["removed", "narrowed"],
+)
+def test_a_second_edit_cannot_repeat_a_branch_that_the_first_has_ended(narrowed_queries, kafka, driver, tmp_path):
+    even, odd = "SELECT id, 0 FROM events WHERE MOD(id, 2) = 0", "SELECT id, 0 FROM copied WHERE MOD(id, 2) = 1"
+    write_job = start_lagging_job(kafka, driver, tmp_path, [even, odd])
+    write_job([*narrowed_queries, odd])
+    run_until_row_count(tmp_path, 16, "--allow-changes")
+    write_job([*narrowed_queries, "SELECT id, 0 FROM copied"])
+    assert "would repeat records in 'results'" in preview_edit(tmp_path, REFUSED_STATUS)
+    write_job([*narrowed_queries, odd.replace("id, 0", "id, 1")])
+    preview_edit(tmp_path, 0)

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, make_messages
+from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 
 EVEN_IDS = "SELECT id FROM recent WHERE MOD(id, 2) = 0"
@@ -84,9 +85,23 @@ def run_queries(kafka, driver, tmp_path):
 def test_a_branch_moves_to_another_table_only_after_equal_ends(queries, run_queries, tmp_path):
     union = {"ids": f"{EVEN_IDS} UNION ALL {ODD_IDS}"}
     run_queries(0, union, (10, 6))
-    assert "the same end offsets" in run_queries(1, queries, (20, 20), REFUSED_STATUS)
+    error = run_queries(1, queries, (20, 20), REFUSED_STATUS)
+    assert "the same end offsets" in error
+    assert "does not transfer the records" in error
     run_queries(1, union, (12, 12))
     run_queries(2, queries, (20, 20))
+    assert read_ids(tmp_path) == list(range(20))
+
+
+@mark_known_bug(702)
+def test_a_later_run_cannot_repeat_a_branch_that_has_ended(run_queries, tmp_path):
+    merged = {"ids": "SELECT id FROM settled"}
+    run_queries(0, {"ids": f"{EVEN_IDS} UNION ALL {ODD_IDS}"}, (10, 6))
+    for run_number, end_offset in [(1, 6), (2, 8)]:
+        run_queries(run_number, {"ids": ODD_IDS}, (10, end_offset))
+        assert "would repeat records" in run_queries(run_number + 1, merged, (20, 20), REFUSED_STATUS)
+    run_queries(3, {"ids": ODD_IDS}, (10, 10))
+    run_queries(4, merged, (20, 20))
     assert read_ids(tmp_path) == list(range(20))
 
 
