@@ -18,8 +18,7 @@ watermark. Both sinks check that in the claim, before rows and before each marke
 | Equal hashes only | Accepts a branch whose edit was reverted after it had suppressed rows, and refuses an edit of a restored job that has caught up. |
 
 **Limits.** Two copies with one plan can differ by their overrides: one drops a partition's records as idle and raises the marker without a row,
-and the other keeps them. Markers of 0.2.0 have no branch and bind nobody. On files, the check and the write are two steps, so two copies with
-different plans that run at once can pass each other within one publication.
+and the other keeps them. Markers of 0.2.0 have no branch and bind nobody.
 
 **Cost.** Two more requests for each file marker and each commit, and one fetch for each Kafka marker.
 
@@ -50,3 +49,20 @@ plan hash, so a job with an idle timeout can be restored again while no window h
 **Cost.** A savepoint of a job that went on to close only windows without rows needs new sinks, as it does after a window with rows.
 
 **Test.** `test_a_copy_publishes_no_delayed_record_behind_the_marker` fails with 6cdd2df.
+
+## Two copies that pass each other on files
+
+**Symptom.** With one request held by a proxy, an edited copy raised the marker past a window while the other copy published that window's row. That happened with either one delayed.
+
+**Cause.** A marker's writer checked the commit log, and a publisher the marker, but each then wrote the other object.
+
+**Fix.** The marker is first entered into the commit log, whose conditional create thus decides between the two. That is omitted if the log already has the marker's checkpoint, since every copy that may still publish descends from it.
+
+| Option | Outcome |
+|---|---|
+| Check the marker again after the commit | Not built. It misses a delayed marker, and a copy that fails there has already excluded the other. |
+| Number the markers consecutively, and let a new branch take the next number | Not built, for the second reason. |
+
+**Cost.** A marker of a checkpoint without rows takes three more requests by the leader: a create, a listing and a deletion.
+
+**Test.** `test_no_row_follows_the_marker_of_a_copy_with_another_query` in `test_concurrent_copies.py`.

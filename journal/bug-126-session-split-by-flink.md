@@ -40,3 +40,9 @@ until an operator acts, also where the other side is a Lockstep job or a backfil
 The same report names too late a `--flink-until`, and a wrong directory has the same effect: the command publishes records that Flink has committed or
 commits later. Every later command printed `reconciled`, because only the job's own rows were compared with Flink's. The rows in the log's `published_rows` now are too.
 Two identical rows must both be visible for that. `test_a_published_row_that_flink_commits_later_is_repeated` fails with 6cdd2df.
+
+## No fix exists
+
+Reviewed again after 0.4.0. A fix must give each record one row, keep the markers true, and need no operator. The two runs above have the same input and differ only in Flink's wall-clock idleness, so a job
+that reads only the input emits the same row in both, and it is wrong in one. Reading Flink's output does not help either: an absent row may be one that Flink has yet to commit, and nothing that Flink writes says that
+it is final. So the job must either wait for the operator's statement or risk the repetition. `test_records_of_a_session_that_only_flink_split_are_counted_once` stays an expected failure.

@@ -86,9 +86,9 @@ TEST_F(FileSinkTest, PublishingIsIdempotentDurableAndWritesNoEmptyFiles) {
   Publish(1, 10, {});
   sink_->GetCommitter().PublishCompleteness({"job", 10, 2000});
   sink_->GetCommitter().PublishCompleteness({"job", 9, 1000});
-  EXPECT_THAT(ListKeys(),
-              ElementsAre("_lockstep/commit-000000000001.json", "_lockstep/complete-000000000010.json", "_lockstep/id",
-                          "_lockstep/job", "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
+  EXPECT_THAT(ListKeys(), ElementsAre("_lockstep/commit-000000000001.json", "_lockstep/commit-000000000002.json",
+                                      "_lockstep/complete-000000000010.json", "_lockstep/id", "_lockstep/job",
+                                      "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
   files_->LosePower();
   EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
 }
@@ -123,6 +123,24 @@ TEST_F(FileSinkTest, OnlyTheFirstOfTwoBranchesPublishes) {
   EXPECT_THAT([&] { Claim("job", 40, original); }, is_refused);
   EXPECT_EQ(ReadRows().size(), 11);
   EXPECT_EQ(store_->List("_lockstep/commit-", "").size(), 4);
+}
+
+TEST_F(FileSinkTest, AFileThatAnotherCopyHasPublishedSinceTheReceiptIsNotCreatedAgain) {
+  const SinkCommitter& committer = sink_->GetCommitter();
+  const PublisherOptions original{"job", 0, [] {}, {.branch_ids = {{1, 0xa}}}};
+  const CheckpointHistory copy{.branch_ids = {{1, 0xa}, {6, 0xb}}};
+  Claim("job", 0);
+  OutputUnit unit{5};
+  unit.segment_loaders.emplace_back([] { return "1\n"; });
+  unit.receipt = committer.RecordCheckpoint(original, 5);
+  Publish(0, 5, {"1\n"}, copy);
+  CreateObject(*store_, "_lockstep/published-000000000005", "");
+  store_->Delete("part-job-000000000005-0-0.csv");
+
+  const std::unique_ptr<SinkPublisher> publisher = committer.CreatePublisher(original);
+  EXPECT_THROW(publisher->Publish(unit), TransientError);
+  publisher->Publish(unit);
+  EXPECT_THAT(ReadRows(), ElementsAre());
 }
 
 TEST_F(FileSinkTest, AnExistingFileWithOtherContentIsReported) {

@@ -37,6 +37,11 @@ void CheckConflict(const FileSinkOptions& sink, const PublishedMarker& marker, c
   throw MakeConflictingMarkerError(sink.description, marker);
 }
 
+void CheckLogEntry(const FileSinkOptions& sink, const FileCommit& entry, const auto& writer) {
+  CheckFileCommit(entry, sink.description, writer.history, writer.confirm_ownership);
+  if (!entry.marker.is_null()) CheckConflict(sink, DecodeMarker(entry.marker, writer.job_id), writer);
+}
+
 }  // namespace
 
 PublishedMarker ReadFileMarker(ObjectStore& store, const std::string& job_id) {
@@ -47,16 +52,24 @@ void CheckFileMarker(const FileSinkOptions& sink, const PublisherOptions& publis
   CheckConflict(sink, ReadFileMarker(*sink.store, publisher.job_id), publisher);
 }
 
+void CheckFileLogEntry(const FileSinkOptions& sink, const FileCommit& entry, const PublisherOptions& publisher) {
+  CheckLogEntry(sink, entry, publisher);
+}
+
 // Objects are immutable, so each marker has a new name, and the greatest name is the current one. The number in it
 // exceeds the checkpoint id if the job was restored from a savepoint that is older than the last marker.
 void WriteFileMarker(const FileSinkOptions& sink, const CompletenessMarker& marker) {
   ObjectStore& store = *sink.store;
   while (true) {
+    const FileCommit entry = ReadLastLogEntry(store);
     const auto [files, published] = ReadMarkers(store, marker.job_id);
     const std::optional<nlohmann::json> object = EncodeNextMarker(marker, published);
     if (!object) return;
-    CheckFileCommit(ReadLastFileCommit(store), sink.description, marker.history, marker.confirm_ownership);
+    CheckLogEntry(sink, entry, marker);
     CheckConflict(sink, published, marker);
+    // Every copy that may publish after an entry of this or a later checkpoint descends from the marker.
+    const bool needs_entry = entry.checkpoint.checkpoint_id < marker.checkpoint_id && entry.marker != *object;
+    if (needs_entry && AppendFileCommit(store, entry, entry.checkpoint, *object).marker != *object) continue;
     const uint64_t next_number = files.empty() ? 0 : ParseKeyNumber(files.back()) + 1;
     const std::string key =
         fmt::format("{}{:012}.json", kCompletenessPrefix, std::max(marker.checkpoint_id, next_number));

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "connectors/filesystem/file_commit_log.h"
 #include "connectors/filesystem/file_sink_options.h"
 
 // The files with which a filesystem sink tells its consumers how far it has published. All functions block.
@@ -12,6 +13,9 @@ PublishedMarker ReadFileMarker(ObjectStore& store, const std::string& job_id);
 
 // Throws JobError, after confirming the publisher's ownership, if the completeness marker conflicts with its history.
 void CheckFileMarker(const FileSinkOptions& sink, const PublisherOptions& publisher);
+
+// Likewise for the checkpoint and the marker of an `entry` of the commit log.
+void CheckFileLogEntry(const FileSinkOptions& sink, const FileCommit& entry, const PublisherOptions& publisher);
 
 // As SinkCommitter::PublishCompleteness.
 void WriteFileMarker(const FileSinkOptions& sink, const CompletenessMarker& marker);

@@ -85,11 +85,13 @@ class FilePublisher final : public SinkPublisher {
     return branch_ids.upper_bound(checkpoint_id) != branch_ids.end();
   }
 
-  // A deposed leader may have recorded an earlier attempt's checkpoint as published since the receipt was issued.
+  // A deposed leader may have recorded an earlier attempt's checkpoint as published since the receipt was issued, and
+  // so may a copy of the job in another store any checkpoint. On S3, that would cost each node a request (bug 24).
   void ConfirmMissingFile(uint64_t checkpoint_id) const {
     options_.confirm_ownership();
-    if (has_receipt_ && IsRecovered(checkpoint_id) && ReadPublishedCheckpointId(store_) >= checkpoint_id) {
-      throw TransientError("an earlier attempt has published checkpoint {} to {}", checkpoint_id, sink_->description);
+    if (has_receipt_ && (IsRecovered(checkpoint_id) || !sink_->is_on_s3) &&
+        ReadPublishedCheckpointId(store_) >= checkpoint_id) {
+      throw TransientError("another attempt has published checkpoint {} to {}", checkpoint_id, sink_->description);
     }
   }
 
@@ -142,12 +144,12 @@ class FilePublisher final : public SinkPublisher {
 }  // namespace
 
 CommitReceipt RecordFileCommit(const FileSinkOptions& sink, const PublisherOptions& options, uint64_t checkpoint_id) {
-  std::optional<FileCommit> commit = ReadLastFileCommit(*sink.store);
+  FileCommit commit = ReadLastLogEntry(*sink.store);
   const DirectoryIdentity directory = ConfirmDestination(sink, options);
   CheckFileMarker(sink, options);
   while (true) {
-    CheckFileCommit(commit, sink.description, options.history, options.confirm_ownership);
-    if (commit && commit->checkpoint.checkpoint_id >= checkpoint_id) {
+    CheckFileLogEntry(sink, commit, options);
+    if (commit.checkpoint.checkpoint_id >= checkpoint_id) {
       return {directory.rolls_files, ReadPublishedCheckpointId(*sink.store)};
     }
     commit = AppendFileCommit(*sink.store, commit, options.history.IdentifyCheckpoint(checkpoint_id));
