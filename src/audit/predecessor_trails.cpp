@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <set>
+#include <span>
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/storage_id.h"
@@ -10,34 +11,42 @@
 
 namespace lockstep {
 
-std::vector<PredecessorTrail> ListPredecessorTrails(proto::JobRecord job) {
+std::vector<PredecessorTrail> ListPredecessorTrails(const proto::JobRecord& job) {
   std::vector<PredecessorTrail> trails;
-  // A job may have returned to an earlier store. The inherited manifest identifies its record in each.
-  std::set<std::string> visited_keys = {job.restored_manifest_key()};
-  while (job.has_predecessor() && job.restored_checkpoint_id() != 0) {
+  // A job may have returned to an earlier store, and then has that store's trail among its own.
+  const std::vector<proto::TrailRange> own_ranges = ListTrailRanges(job, /*last_checkpoint_id=*/0);
+  std::set<std::string> listed_ids;
+  for (const proto::TrailRange& range : own_ranges) listed_ids.insert(range.storage_id());
+  std::set<std::string> visited_ids;
+  proto::TrailRange successor = own_ranges.back();
+  while (successor.restored_checkpoint_id() != 0 && visited_ids.insert(successor.storage_id()).second) {
+    const std::string& location = successor.predecessor().store_location();
     PredecessorTrail trail;
     proto::LogEntry entry;
     try {
-      trail.store = OpenObjectStore(job.predecessor().store_location());
+      trail.store = OpenObjectStore(location);
       entry = ReadLatestEntry(*trail.store);
     } catch (const std::runtime_error& error) {
-      spdlog::warn("cannot read the audit trail in '{}': {}", job.predecessor().store_location(), error.what());
+      spdlog::warn("cannot read the audit trail in '{}': {}", location, error.what());
       break;
     }
-    const proto::JobRecord* predecessor = FindJob(entry, job.predecessor().name());
-    if (predecessor == nullptr || !visited_keys.insert(predecessor->restored_manifest_key()).second) break;
+    const proto::JobRecord* predecessor = FindJob(entry, successor.predecessor().name());
+    if (predecessor == nullptr) break;
     // The record of that name may be a later one, which has inherited the predecessor's trail.
-    const std::vector<proto::TrailRange> ranges = ListTrailRanges(*predecessor, job.restored_checkpoint_id());
+    const std::vector<proto::TrailRange> ranges = ListTrailRanges(*predecessor, successor.restored_checkpoint_id());
     const auto range = std::ranges::find_if(ranges, [&](const proto::TrailRange& candidate) {
-      return job.restored_manifest_key().starts_with(GetManifestPrefix(candidate.storage_id()));
+      return successor.restored_manifest_key().starts_with(GetManifestPrefix(candidate.storage_id()));
     });
     if (range == ranges.end()) break;
-    trail.record.set_storage_id(range->storage_id());
-    trail.record.mutable_inherited_trails()->Assign(ranges.begin(), range);
-    trail.checkpoint.set_checkpoint_id(job.restored_checkpoint_id());
-    trails.push_back(std::move(trail));
-    if (range->storage_id() != GetStorageId(*predecessor)) break;
-    job = *predecessor;
+    if (listed_ids.insert(range->storage_id()).second) {
+      trail.record.set_storage_id(range->storage_id());
+      for (const proto::TrailRange& inherited : std::span(ranges.begin(), range)) {
+        if (listed_ids.insert(inherited.storage_id()).second) *trail.record.add_inherited_trails() = inherited;
+      }
+      trail.checkpoint.set_checkpoint_id(successor.restored_checkpoint_id());
+      trails.push_back(std::move(trail));
+    }
+    successor = *range;
   }
   return trails;
 }

@@ -17,6 +17,6 @@ struct PredecessorTrail {
 
 // Returns the trails of the job's predecessors, the latest first. The list ends before a store that no longer has the
 // job, or that is unreadable, which is logged. Blocks.
-std::vector<PredecessorTrail> ListPredecessorTrails(proto::JobRecord job);
+std::vector<PredecessorTrail> ListPredecessorTrails(const proto::JobRecord& job);
 
 }  // namespace lockstep

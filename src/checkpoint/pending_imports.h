@@ -8,8 +8,8 @@
 
 // An admission that imports a checkpoint leaves one storage id unused: the new one if the log never records it, and
 // otherwise that of the record which it replaces. It registers both first, so that the unused objects are deleted also
-// after a crash. An admission is identified by the manifest key that was issued for it. The functions block, and the
-// deletions are safe however late they run.
+// after a crash. The deletion of a job registers its id likewise. Each is identified by the manifest key that was
+// issued for it. The functions block, and the deletions are safe however late they run.
 namespace lockstep {
 
 void RegisterPendingImport(ObjectStore& store, const std::string& manifest_key, const std::string& storage_id);

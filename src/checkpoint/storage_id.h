@@ -26,6 +26,11 @@ inline std::vector<proto::TrailRange> ListTrailRanges(const proto::JobRecord& jo
   proto::TrailRange& own_range = ranges.emplace_back();
   own_range.set_storage_id(GetStorageId(job));
   own_range.set_last_checkpoint_id(last_checkpoint_id);
+  if (job.has_predecessor()) {
+    *own_range.mutable_predecessor() = job.predecessor();
+    own_range.set_restored_checkpoint_id(job.restored_checkpoint_id());
+    own_range.set_restored_manifest_key(job.restored_manifest_key());
+  }
   return ranges;
 }
 

@@ -511,18 +511,25 @@ void Leader::DeleteJob(const std::string& name, bool discards_output, const Task
                                : record == nullptr ? "the cluster has no such job"
                                                    : FindDeletionObstacle(*record, discards_output);
   if (!obstacle.empty()) return on_failure(DescribeRefusedDeletion(name, obstacle));
-  scope_.RunBlocking([store = context_.store, job = *record] { RecordDeletedSuccessor(*store, job); },
-                     [=, this, manifest_key = record->manifest_key()] {
-                       const proto::JobRecord* current = FindJob(log_.entry(), name);
-                       const bool is_unchanged = current != nullptr && current->manifest_key() == manifest_key &&
-                                                 !current->has_successor() && !admitting_names_.contains(name);
-                       is_unchanged ? RemoveJob(name, on_deleted, on_failure)
-                                    : DeleteJob(name, discards_output, on_deleted, on_failure);
-                     },
-                     on_failure);
+  const std::string deletion_key = log_.IssueManifestKey(GetStorageId(*record));
+  const auto record_deletion = [store = context_.store, job = *record, deletion_key] {
+    RecordDeletedSuccessor(*store, job);
+    RegisterPendingImport(*store, deletion_key, GetStorageId(job));
+  };
+  scope_.RunBlocking(
+      record_deletion,
+      [=, this, manifest_key = record->manifest_key()] {
+        const proto::JobRecord* current = FindJob(log_.entry(), name);
+        const bool is_unchanged = current != nullptr && current->manifest_key() == manifest_key &&
+                                  !current->has_successor() && !admitting_names_.contains(name);
+        is_unchanged ? RemoveJob(name, deletion_key, on_deleted, on_failure)
+                     : DeleteJob(name, discards_output, on_deleted, on_failure);
+      },
+      on_failure);
 }
 
-void Leader::RemoveJob(const std::string& name, const Task& on_deleted, const FailureHandler& on_failure) {
+void Leader::RemoveJob(const std::string& name, const std::string& deletion_key, const Task& on_deleted,
+                       const FailureHandler& on_failure) {
   const std::string storage_id = GetStorageId(*FindJob(log_.entry(), name));
   // An edit refers to the coordinator and the record. Its tick refuses it, since the job has ended.
   if (const auto edit = live_edits_.find(name); edit != live_edits_.end()) edit->second.HandleTick();
@@ -540,8 +547,9 @@ void Leader::RemoveJob(const std::string& name, const Task& on_deleted, const Fa
     // The append has found a retirement that precedes it.
     if (const proto::JobRecord* retired = FindJob(log_.entry(), name); retired != nullptr && retired->has_successor())
       return on_failure(DescribeRefusedDeletion(name, FindDeletionObstacle(*retired, /*discards_output=*/true)));
-    scope_.RunBlocking([store = context_.store, storage_id] { DeleteCheckpoints(*store, storage_id); }, on_deleted,
-                       report_remains);
+    scope_.RunBlocking([store = context_.store, entry = log_.entry(),
+                        deletion_key] { CollectPendingImport(*store, entry, deletion_key); },
+                       on_deleted, report_remains);
   }));
 }
 

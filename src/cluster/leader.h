@@ -95,7 +95,8 @@ class Leader {
   void UpdateMonitoring();
   void LoadFinishedJobs();
   void CollectImports(const std::function<void(ObjectStore& store)>& collect);
-  void RemoveJob(const std::string& name, const Task& on_deleted, const FailureHandler& on_failure);
+  void RemoveJob(const std::string& name, const std::string& deletion_key, const Task& on_deleted,
+                 const FailureHandler& on_failure);
   void AddCoordinator(const std::string& name);
   void RunAdmission(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
   void StartLiveEdit(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);

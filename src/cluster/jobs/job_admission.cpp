@@ -90,6 +90,12 @@ std::optional<proto::Savepoint> SelectSavepoint(ObjectStore& store, const proto:
     return ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
   }
   if (spec.savepoint_location().empty()) return std::nullopt;
+  // Otherwise the job would ignore the savepoint, and itself become the trial.
+  if (has_own_checkpoint && spec.role() == proto::TRIAL && record.role() != proto::TRIAL) {
+    throw PlanError(
+        "job '{}' of this store is not a trial, and has checkpoint {}; give the trial of the savepoint another --store",
+        record.name(), checkpoint_id);
+  }
   proto::Savepoint savepoint;
   try {
     savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));

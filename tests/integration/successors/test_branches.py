@@ -11,6 +11,7 @@ from fault_proxies import run_s3_proxy
 from kafka_jobs import BOUNDED, consume_ids, create_topic, get_table_options, make_messages, read_file_ids, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from minio_server import BUCKET
+from s3_jobs import list_keys
 from server_process import wait_until
 from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -257,3 +258,70 @@ def test_the_objects_of_an_interrupted_import_are_deleted(minio, monkeypatch, tm
             job.wait_until(lambda: len(list_storage_ids(tmp_path / "new")) == 1, "the deletion of the first import")
             job.stop()
     run_lockstep(tmp_path, "savepoint", "create", "restored", "--store", "new")
+
+
+@pytest.mark.parametrize("stores", ["abcb", "abab"])
+def test_a_job_that_has_moved_back_has_the_audit_trail_of_every_store(stores, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds(range(15))
+    run_until_window(tmp_path, format_job(topic, "totals"), "totals", 0, "--store", stores[0])
+    for index, store in enumerate(stores):
+        topic.produce_seconds([0, *range(15 + 10 * index, 25 + 10 * index)])  # The first record is late.
+        options = ["--store", store, *(["--predecessor", stores[index - 1]] if index else [])]
+        run_until_window(tmp_path, format_job(topic, "totals"), "totals", 10 + 10 * index, *options)
+    export = run_lockstep(tmp_path, "audit", "job.sql", "--records", "--store", stores[-1]).stdout
+    records = map(json.loads, export.splitlines())
+    assert [(record["kind"], record["offset"]) for record in records] == [
+        ("late", offset) for offset in (15, 26, 37, 48)
+    ]
+
+
+def test_a_trial_of_a_savepoint_is_refused_in_the_store_of_the_original(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds(range(25))
+    run_until_window(tmp_path, format_job(topic, "totals"), "totals", 10)
+    run_lockstep(tmp_path, "savepoint", "create", "savepoint")
+    (tmp_path / "job.sql").write_text(format_job(topic, "trial"))
+    options = ["--from-savepoint", "savepoint", "--trial", "--allow-changes"]
+    for command in (["run", "--dry-run"], ["run"]):
+        error = run_lockstep(tmp_path, *command, "job.sql", *options, expected_status=REFUSED_STATUS, timeout=60).stderr
+        assert "another --store" in error
+    topic.produce_seconds(range(25, 35))
+    run_until_window(tmp_path, format_job(topic, "trial"), "trial", 20, *options, "--store", "trial")
+    run_until_window(tmp_path, format_job(topic, "totals"), "totals", 20)
+
+
+def test_the_next_leader_completes_an_interrupted_deletion(minio, monkeypatch, tmp_path):
+    store = ["--store", f"s3://{BUCKET}/interrupted-deletion"]
+    is_armed, has_lost_request = threading.Event(), threading.Event()
+
+    def lose_deletions(method, path):
+        if not is_armed.is_set() or method != "DELETE" or "/log/" in path:
+            return None
+        has_lost_request.set()
+        return 503
+
+    def list_job_keys():
+        return [
+            key
+            for kind in ("parts", "manifests", "imports")
+            for key in list_keys(minio, f"interrupted-deletion/{kind}/")
+        ]
+
+    (tmp_path / "job.sql").write_text(JOIN_JOB)
+    with run_s3_proxy(minio.port, lose_deletions) as proxy:
+        use_s3_proxy(monkeypatch, minio, proxy)
+        with start_node(tmp_path, *store) as node:
+            wait_for_nodes(tmp_path, 1, *store)
+            submit_job(tmp_path, "job.sql", *store)
+            wait_for_checkpoints(tmp_path, "job", 1, *store)
+            run_lockstep(tmp_path, "stop", "job", *store)
+            is_armed.set()
+            with BackgroundProcess(tmp_path, "delete", "job", *store):
+                node.wait_until(
+                    lambda: has_lost_request.is_set() and not get_status(tmp_path, *store)["jobs"], "the job's removal"
+                )
+        assert list_job_keys()
+        is_armed.clear()
+        with start_node(tmp_path, *store) as node:
+            node.wait_until(lambda: not list_job_keys(), "the deletion of the job's objects")
