@@ -10,6 +10,6 @@ Found by the tester of SQL.
 
 **Stored queries.** A stored plan outlives a change of the planner, so this fix would not have reached a running job, and nothing would have said so. `FindReplacedOperators` now compares the operators of a stored plan with
 those of its text, and a difference is a refusal of the stored query. That also covers bugs 545 and 553. Harmless changes of the planner alter fingerprints too, so those are compared only for a query with a call that bugs 552, 713 or 714 concern.
-A query that gains its first TTL gets another source digest instead, and counts as replaced, which needs `--allow-changes`. Removing the two tables from the hint keeps the state. With the TTL, the query is replaced, because its rows have no stamps.
+A query that gains its first TTL gets another source digest, which [bug 719](bug-719-unedited-job-of-the-last-release.md) matches too. Removing the two tables from the hint keeps the state. With the TTL, the query is replaced, because its rows have no stamps.
 
 **Test.** The case `ttl_hint_right_nested_join`, and `test_stored_rewrites.py`.

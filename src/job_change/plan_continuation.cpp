@@ -8,6 +8,10 @@
 #include "job_change/table_ids.h"
 #include "migration/earlier_plans.h"
 #include "migration/job_conversion.h"
+#include "physical/query_nodes.h"
+#include "plan/fingerprint.h"
+#include "plan/state_ttl.h"
+#include "sql/compile_job.h"
 #include "sql/refusals/refusal_rules.h"
 
 namespace lockstep {
@@ -27,8 +31,8 @@ bool IsSameDeclaration(const TableDefinition& table, const LogicalPlan& other_pl
          table.physical_columns == other.physical_columns;
 }
 
-// Both plans must have the job's table ids.
-void KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
+// Both plans must have the job's table ids. Returns by index the compiled queries that it has replaced.
+std::map<int, Query> KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
   EditTables(plan, [&](TableDefinition& table) {
     if (!IsSameDeclaration(table, stored_plan)) return;
     table.event_time = stored_plan.tables[table.table_index]->event_time;
@@ -37,9 +41,14 @@ void KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
   std::map<std::pair<TableId, std::string>, const Query*> stored_queries;  // By sink and source digest.
   for (const Query& query : stored_plan.queries) {
     const auto is_unchanged = [&](const auto& entry) { return IsSameDeclaration(*entry.second, plan); };
-    if (IsSameDeclaration(*query.sink, plan) && std::ranges::all_of(ListScannedTables(*query.root), is_unchanged))
-      stored_queries[{query.sink->table_index, query.source_digest}] = &query;
+    if (!IsSameDeclaration(*query.sink, plan) || !std::ranges::all_of(ListScannedTables(*query.root), is_unchanged))
+      continue;
+    stored_queries[{query.sink->table_index, query.source_digest}] = &query;
+    // The same text has a TTL now if the earlier planner has ignored its hint.
+    if (!ContainsStateTtl(*query.root))
+      stored_queries[{query.sink->table_index, AddStateTtlToDigest(query.source_digest, /*ttl_ms=*/0)}] = &query;
   }
+  std::map<int, Query> compiled_queries;
   for (Query& query : plan.queries) {
     const auto stored = stored_queries.find({query.sink->table_index, query.source_digest});
     if (stored == stored_queries.end()) continue;
@@ -49,8 +58,38 @@ void KeepUnchangedPlans(const LogicalPlan& stored_plan, LogicalPlan& plan) {
     kept_query.location = query.location;
     kept_query.refusals = std::move(query.refusals);
     std::ranges::move(FindReplacedOperators(kept_query, query), std::back_inserter(kept_query.refusals));
-    query = std::move(kept_query);
+    compiled_queries[static_cast<int>(&query - plan.queries.data())] = std::exchange(query, std::move(kept_query));
   }
+  return compiled_queries;
+}
+
+// A stored plan also has the kernels and checks of its release, which fail on values that a later one computes. Returns
+// `stored` with those of `compiled_queries` that have the same fingerprints and states.
+PhysicalPlan RenewEqualPlans(PhysicalPlan stored, std::map<int, Query> compiled_queries) {
+  std::erase_if(compiled_queries, [&](const auto& entry) {
+    const Query& query = stored.compiled_plan.queries[entry.first];
+    return ComputeFingerprint(*query.unfiltered_root) != ComputeFingerprint(*entry.second.unfiltered_root) ||
+           ComputeStateFingerprint(*query.root) != ComputeStateFingerprint(*entry.second.root) ||
+           query.refusals.size() != entry.second.refusals.size();
+  });
+  const auto describe_state = [](const StateName& name) { return std::tie(name.key, name.state_id, name.member_id); };
+  while (!compiled_queries.empty()) {
+    LogicalPlan plan = stored.compiled_plan;
+    for (const auto& [index, query] : compiled_queries) plan.queries[index] = query;
+    PhysicalPlan renewed = CreatePhysicalPlan(std::move(plan), stored.connectors, stored.options);
+    bool has_other_states = false;
+    size_t rejected_count = 0;
+    for (int index = 0; index < std::ssize(stored.compiled_plan.queries); ++index) {
+      if (std::ranges::equal(ListQueryStateNames(stored, index), ListQueryStateNames(renewed, index), {},
+                             describe_state, describe_state))
+        continue;
+      has_other_states = true;
+      rejected_count += compiled_queries.erase(index);
+    }
+    if (!has_other_states) return renewed;
+    if (rejected_count == 0) break;
+  }
+  return stored;
 }
 
 PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Manifest& saved,
@@ -71,12 +110,17 @@ PhysicalPlan ContinueVersion(const PhysicalPlan& submitted_plan, const proto::Ma
   const std::vector<TableAssignment> assignments =
       AssignTableIds(submitted, ComputePlanIdentity(submitted_plan), stored_plan, identity, has_other_destination);
   LogicalPlan plan = AssignTables(submitted, assignments);
-  KeepUnchangedPlans(stored_plan, plan);
+  std::map<int, Query> compiled_queries = KeepUnchangedPlans(stored_plan, plan);
   RestoreEarlierPlans(saved.spec(), identity, plan);
   JobConnectors connectors = assignments == ListTableAssignments(submitted)
                                  ? submitted_plan.connectors
                                  : ContinueConnectors(submitted_plan, plan, working_directory);
   PhysicalPlan sql_plan = CreatePhysicalPlan(plan, connectors, submitted_plan.options);
+  // Only the first admission after an upgrade from release 0.4.0.
+  if (!saved.spec().has_checked_refusals()) {
+    sql_plan = RenewEqualPlans(std::move(sql_plan), std::move(compiled_queries));
+    plan = sql_plan.compiled_plan;
+  }
   const std::vector<Query> outgoing_versions = ListOutgoingVersions(sql_plan, saved, open_windows);
   if (outgoing_versions.empty()) return sql_plan;
   std::ranges::copy(outgoing_versions, std::back_inserter(plan.queries));

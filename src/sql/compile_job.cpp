@@ -47,7 +47,7 @@ class JobCompiler {
             .Add(DropsNullViolations(settings_), window_end_bounds_.after, window_end_bounds_.until)
             .Finish();
     if (Query& query = queries_.back(); ContainsStateTtl(*query.root))
-      query.source_digest = FingerprintBuilder(query.source_digest).Add(ReadStateTtl(settings_)).Finish();
+      query.source_digest = AddStateTtlToDigest(query.source_digest, ReadStateTtl(settings_));
   }
 
   void CompileStatement(CreateTableStatement statement) {
@@ -118,6 +118,10 @@ class JobCompiler {
 };
 
 }  // namespace
+
+std::string AddStateTtlToDigest(const std::string& source_digest, int64_t ttl_ms) {
+  return FingerprintBuilder(source_digest).Add(ttl_ms).Finish();
+}
 
 LogicalPlan CompileJob(std::string_view sql, const CompileOptions& options) {
   const std::vector<Statement> statements = ParseJob(sql);

@@ -28,4 +28,7 @@ struct CompileOptions {
 // Connector and format options are validated later, by connectors/connector.h.
 LogicalPlan CompileJob(std::string_view sql, const CompileOptions& options = {});
 
+// Returns the Query::source_digest of a query with a state TTL. `ttl_ms` is the job's setting, or 0.
+std::string AddStateTtlToDigest(const std::string& source_digest, int64_t ttl_ms);
+
 }  // namespace lockstep

@@ -53,7 +53,8 @@ Refusals FindReplacedOperators(const Query& stored_query, const Query& compiled_
   return {{compiled_query.location,
            "the stored plan of this query differs from Flink's in a TTL, an operator, a comparison or a cast, which "
            "can change its rows; to "
-           "plan it again, change its text in any way other than spaces and comments"}};
+           "plan it again, change its text in any way other than spaces and comments, or remove the tables from a "
+           "STATE_TTL hint that it has ignored"}};
 }
 
 }  // namespace lockstep

@@ -51,8 +51,7 @@ def extract_case(path, directory):
 def test_a_stored_query_is_refused(path, tmp_path):
     extract_case(path, tmp_path)
     error = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
-    # A query that gains its first TTL counts as edited.
-    assert ("has changed" if "ttl_hint" in path else "cannot continue as it is") in error
+    assert "cannot continue as it is" in error
 
 
 def test_stored_sessions_can_keep_their_plan_or_get_the_rows_of_flink(tmp_path):
