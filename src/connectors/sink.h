@@ -37,6 +37,8 @@ struct SinkProperties {
   std::string staged_layout;
   // Its rows do not name their fields, so a file that merges two layouts of them could not be read.
   bool has_positional_rows = false;
+  // Its rows can also be visible in the destination of another sink. See SinkRelations.
+  bool has_relations = false;
   // If not empty, a new sink whose input does not end is refused with this message.
   std::string unbounded_input_error;
   // Of a filesystem sink: its absolute path without links, or its S3 location, with a final '/'.

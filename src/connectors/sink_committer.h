@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -90,6 +91,12 @@ struct ClaimedDestination {
   std::string description;               // For that refusal.
 };
 
+// A relation of a database can show the rows of another, as a partitioned table does those of its partitions.
+struct SinkRelations {
+  std::string id;                       // Equal for all URLs of the server, until that restarts.
+  std::set<std::string> enclosing_ids;  // Of the other relations that show this one's rows.
+};
+
 class SinkCommitter;
 
 // Says that all shards of a destination have published their output up to a checkpoint.
@@ -119,6 +126,9 @@ class SinkCommitter {
   // Records that the job writes here. Blocks. Throws JobError if the destination belongs to another job, has lost the
   // job's claim, or has output of a checkpoint outside the claim's history, which the job would publish again.
   virtual ClaimedDestination Claim(const SinkClaim& claim) const = 0;
+
+  // For SinkProperties::has_relations. Blocks.
+  virtual SinkRelations DescribeRelations() const { return {}; }
 
   // For a sink with servers: fetches what ValidateStaged needs, which then waits only briefly for silent ones. Blocks.
   virtual void PrepareValidation() const {}

@@ -83,11 +83,13 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
       executor->Post(record_result);
     });
   }
+  AddRelationTasks(*plan, *manifest, tasks);
   const Task check_claims = [this, plan, manifest, on_success, on_failure] {
     try {
       CheckMarkers(*plan, *manifest);
       CheckMergedFormats(*plan);
       CheckNewSinks(*plan, *manifest);
+      CheckOverlappingSinks(*plan, *manifest);
       CheckUpdatedKeys(*plan, destinations_);
     } catch (const JobError&) {
       return on_failure(DescribeFailure(std::current_exception()));
@@ -142,6 +144,40 @@ void SinkClaims::CheckNewSinks(const PhysicalPlan& plan, const proto::Manifest& 
         "the destination of the new sink `{}` has rows that this job wrote through a removed table, so continuing "
         "would repeat rows; give the sink a new path or topic",
         plan.logical_plan.tables[table_index]->name);
+  }
+}
+
+void SinkClaims::AddRelationTasks(const PhysicalPlan& plan, const proto::Manifest& manifest, std::vector<Task>& tasks) {
+  auto sinks = plan.connectors.sinks;
+  std::erase_if(sinks, [](const auto& entry) { return !entry.second->GetProperties().has_relations; });
+  if (sinks.size() < 2 ||
+      std::ranges::none_of(sinks, [&](const auto& entry) { return IsNewSink(manifest, entry.first); }))
+    return;
+  for (const auto& [table_index, sink] : sinks) {
+    if (relations_.contains(table_index)) continue;
+    const auto result = std::make_shared<SinkRelations>();
+    const Task record_result = scope_.Guard([this, table_index, result] { relations_[table_index] = *result; });
+    tasks.emplace_back([sink, result, executor = context_.executor, record_result] {
+      *result = sink->GetCommitter().DescribeRelations();
+      executor->Post(record_result);
+    });
+  }
+}
+
+// Each relation has a completeness marker of its own, which would pass the rows of the other sink.
+void SinkClaims::CheckOverlappingSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const {
+  for (const auto& [inner_index, inner] : relations_) {
+    if (inner.enclosing_ids.empty()) continue;
+    for (const auto& [outer_index, outer] : relations_) {
+      if (!inner.enclosing_ids.contains(outer.id) ||
+          !(IsNewSink(manifest, inner_index) || IsNewSink(manifest, outer_index)))
+        continue;
+      throw JobError(
+          "the rows of sink `{}` are also visible in the table of sink `{}`, so neither completeness marker would "
+          "cover "
+          "them all; give both sinks the same 'table-name'",
+          plan.logical_plan.tables[inner_index]->name, plan.logical_plan.tables[outer_index]->name);
+    }
   }
 }
 

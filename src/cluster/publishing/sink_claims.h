@@ -32,12 +32,15 @@ class SinkClaims {
   void AdoptClaim(const proto::SinkDestination& destination);
   void CheckMergedFormats(const PhysicalPlan& plan) const;
   void CheckMarkers(const PhysicalPlan& plan, const proto::Manifest& manifest);
+  void AddRelationTasks(const PhysicalPlan& plan, const proto::Manifest& manifest, std::vector<Task>& tasks);
+  void CheckOverlappingSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const;
   void CheckNewSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const;
 
   NodeContext& context_;
   std::map<int, ClaimedDestination> destinations_;  // By table index.
   std::map<int, bool> is_direct_by_table_;  // See SinkDestination.is_direct. An adopted claim has no merged_format.
   std::set<int> adopted_indexes_;
+  std::map<int, SinkRelations> relations_;  // By table index. Empty unless such a sink is new.
   TaskScope scope_;
 };
 

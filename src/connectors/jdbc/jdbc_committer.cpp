@@ -220,6 +220,8 @@ class JdbcCommitter final : public SinkCommitter {
             .description = options_->description};
   }
 
+  SinkRelations DescribeRelations() const override { return MarkerTable(*options_).DescribeRelations(); }
+
   void ValidateStaged(std::string_view staged_bytes) const override {
     if (staged_bytes.find('\0') == std::string_view::npos) return;
     ForEachStagedLine(staged_bytes, [&](std::string_view line) {

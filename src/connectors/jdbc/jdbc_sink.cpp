@@ -71,7 +71,8 @@ std::string DescribeStagedLayout(const JdbcSinkOptions& sink) {
 
 std::shared_ptr<const Sink> CreateJdbcSink(const ConnectorContext& context) {
   const auto options = std::make_shared<const JdbcSinkOptions>(ReadSinkOptions(context));
-  SinkProperties properties{.reads_declared_columns = true, .staged_layout = DescribeStagedLayout(*options)};
+  SinkProperties properties{
+      .reads_declared_columns = true, .staged_layout = DescribeStagedLayout(*options), .has_relations = true};
   if (!options->key_columns.empty()) {
     properties.partitioner = std::make_shared<PrimaryKeyPartitioner>(options->key_columns);
     properties.extract_primary_key = [options](std::string_view line, std::string_view /*attributes*/) {

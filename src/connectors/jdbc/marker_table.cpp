@@ -65,6 +65,31 @@ void MarkerTable::CheckTablesAreDurable(const PostgresTable& table, bool include
       options_.description, tables[0][0]);
 }
 
+// The locks of an INSERT show where a view or a rule puts its rows.
+SinkRelations MarkerTable::DescribeRelations() {
+  connection_.ExecuteStatement("BEGIN");
+  LockPostgresTable(connection_, sink_table_, TableAccess::kWrite);
+  SinkRelations relations;
+  for (const PostgresRow& row : connection_.ExecuteStatement(
+           fmt::format("WITH written (oid) AS (SELECT $1::regclass::oid {}) "
+                       "SELECT concat_ws('/', pg_postmaster_start_time(), current_database(), oid), oid = $1::regclass "
+                       "FROM (SELECT oid FROM written UNION SELECT relid::oid FROM written, "
+                       "pg_partition_ancestors(oid)) related",
+                       connection_.CanAccess({"pg_lock_status()"})
+                           ? "UNION SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid() AND "
+                             "mode = 'RowExclusiveLock' AND relation IS NOT NULL"
+                           : ""),
+           {sink_table_.qualified_name})) {
+    if (row[1] == "t") {
+      relations.id = row[0];
+    } else {
+      relations.enclosing_ids.insert(row[0]);
+    }
+  }
+  connection_.ExecuteStatement("ROLLBACK");
+  return relations;
+}
+
 bool MarkerTable::HasTable(const std::string& qualified_name) {
   return !connection_.ExecuteStatement("SELECT to_regclass($1)", {qualified_name})[0][0].empty();
 }

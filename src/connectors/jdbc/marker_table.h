@@ -64,6 +64,8 @@ class MarkerTable {
   // their part. `includes_partitions` adds the sink table's other partitions.
   void CheckTablesAreDurable(const PostgresTable& table, bool includes_partitions);
 
+  SinkRelations DescribeRelations();
+
   // Creates both tables and the row, unless they exist.
   void CreateRow(const std::string& job_id, uint64_t destination_id);
 
