@@ -12,13 +12,13 @@ those changes again.
 **Cost.** While the option is set, the query publishes every change, as Flink does. A rejected value that a later one would have replaced then needs its own id too.
 
 **Rows that are rejected after their checkpoint.** PostgreSQL rejects a row only then. If the sink had no `sink.skip.rows` yet, the stored output had only the merged row, and the state no longer had the
-earlier value. So a query with a `jdbc` sink now always stages each change, and the publisher merges them after it has removed the skipped ones (`SelectLastRows`). The server gets about as many rows as before.
+earlier value. One attempt made a query with a `jdbc` sink always stage each change, and the publisher merge them after it had removed the skipped ones. It was undone.
 
 | Option | Decision |
 |---|---|
 | Write the rows in a transaction that is rolled back, before the checkpoint | Rejected: it doubles the server's work, runs triggers twice, and decides nothing while the server is down. |
 | Delete a key whose row is skipped | Rejected: it is independent of timing, but withdraws a published total. |
-| Stage each change | Chosen, where one change has a bounded size. |
+| Stage each change | Built for all but LISTAGG and a Top-N of over 10 ranks, and undone. |
 
 Measured with two threads on a loaded machine, three alternating runs each, with equal tables:
 
@@ -27,10 +27,14 @@ Measured with two threads on a loaded machine, three alternating runs each, with
 | SUM, 2 million rows over 100,000 uneven keys | 0.22 to 0.32 s | 1.75 to 1.94 s |
 | LISTAGG, 50,000 rows over 5 keys | 0.07 to 0.10 s | 5.5 to 6.3 s, and 1.4 GB of memory |
 
-An expression over the result now also fails for a value between two checkpoints, as in Flink.
+**Why it was undone.** It gave the right rows, but the third tester of the fixes of sinks found three regressions in plain use, which were worse than the bug:
 
-**Open.** The attempt failed for LISTAGG, whose output is quadratic, so it and a Top-N of over 10 ranks still merge their changes until the option is set. So does a query that writes a topic. Its rows are checked before
-their checkpoint, unless the job cannot read the topic's limits or they are lowered in between. Merging in the Kafka publisher was not built: a unit's transactions end at positions that no
-resume may change, so a dropped message could lie in a committed one. `verify` reports such a key.
+| Bug | Regression |
+|---|---|
+| 725 | Five keys with values of 8 KB staged 1.6 GB, and the job took 986 MiB at a limit of 256 MiB. |
+| 730 | The publisher merged only within a round of 8 MiB, so a sum that was negative inside a checkpoint failed a CHECK. |
+| 731 | A topic whose query shared the operator got 100,000 messages instead of 5. |
 
-**Test.** `tests/integration/updates/test_skipped_sink_rows.py`, whose case with LISTAGG is an expected failure.
+**Open.** PostgreSQL rejects a row only after its checkpoint, and so does a broker whose limits the job could not read, or which were lowered in between. `verify` reports such a key.
+
+**Test.** `tests/integration/updates/test_skipped_sink_rows.py`, whose test of PostgreSQL is an expected failure.

@@ -22,7 +22,6 @@
 #include "physical/stream_union.h"
 #include "physical/watermark_nodes.h"
 #include "physical/window_order.h"
-#include "plan/connector_traits.h"
 #include "plan/failing_result_policy.h"
 #include "plan/result_bounds.h"
 #include "plan/updating_results.h"
@@ -70,21 +69,6 @@ std::vector<ExpressionPtr> ListIdentityCalcChecks(const ReplacedNode& node) {
 bool CanFinalCalcsFail(const LogicalNode& root) {
   const auto* calc = std::get_if<CalcNode>(&root.operation);
   return calc != nullptr && (CanCalcFail(*calc) || CanFinalCalcsFail(*root.inputs.front()));
-}
-
-// Otherwise the output for each change of the updating `node` grows with the key's state, and its total is quadratic.
-bool HasSmallChanges(const LogicalNode& node) {
-  constexpr int64_t kMaxRankCount = 10;
-  if (const auto* top_n = std::get_if<TopNNode>(&node.operation))
-    return top_n->last_rank - top_n->first_rank < kMaxRankCount;
-  return std::ranges::count(std::get<GroupAggregateNode>(node.operation).aggregates, AggregateFunction::kListAgg,
-                            &AggregateCall::function) == 0;
-}
-
-// Whether a key of the updating `node` must be able to fall back to an earlier change. 'sink.skip.rows' can list a row
-// after its checkpoint, when no state has the earlier ones.
-bool PreparesForSkippedRows(const LogicalNode& node, const TableDefinition& sink) {
-  return ListsSkippedRows(sink) || (GetConnectorTraits(sink).rejects_stored_rows && HasSmallChanges(node));
 }
 
 // Plans operators by ascending depth, so that all the aggregates over one stream are known together.
@@ -138,8 +122,7 @@ class PhysicalPlanner {
     shared.node.feeds_state |= feeds_state;
     shared.node.has_skippable_changes |=
         IsUpdatingNode(*node.logical) &&
-        (CanSkipChanges(plan_, query_index) ||
-         PreparesForSkippedRows(*node.logical, *plan_.logical_plan.queries[query_index].sink));
+        (CanSkipChanges(plan_, query_index) || ListsSkippedRows(*plan_.logical_plan.queries[query_index].sink));
     // The last change that is not skipped depends on the order of the input.
     if (const ReplacedNode* producer = shared.node.has_skippable_changes ? FindOrderableProducer(node) : nullptr)
       operators_.at({GetOperatorIdentity(*producer), producer->scan_mode}).node.needs_ordered_output = true;

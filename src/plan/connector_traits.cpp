@@ -16,7 +16,7 @@ ConnectorTraits GetConnectorTraits(const TableDefinition& table) {
       {"datagen", {.generates_rows = true}},
       {"blackhole", {.accepts_any_update = true}},
       {"filesystem", {.has_location = true, .has_files = true}},
-      {"jdbc", {.has_location = true, .upserts_rows = true, .rejects_stored_rows = true}},
+      {"jdbc", {.has_location = true, .upserts_rows = true}},
       {"kafka", {.has_location = true, .has_topics = true}},
       {"print", {.prints_rows = true, .accepts_any_update = true}},
       {"upsert-kafka", {.has_location = true, .upserts_rows = true, .is_changelog = true, .has_topics = true}}};

@@ -8,8 +8,7 @@ namespace lockstep {
 struct ConnectorTraits {
   bool has_location = false;  // Its options name data outside the job, which another table can name too.
   bool upserts_rows = false;  // If the table has a PRIMARY KEY, a written row replaces the earlier one with its key.
-  bool rejects_stored_rows = false;  // Its server first sees a row after that row's checkpoint, and can reject it.
-  bool is_changelog = false;       // It needs a PRIMARY KEY, and the rows that it reads update and delete earlier ones.
+  bool is_changelog = false;  // It needs a PRIMARY KEY, and the rows that it reads update and delete earlier ones.
   bool has_change_events = false;  // Its format says whether each record sets or deletes the row with its key.
   bool has_files = false;
   bool has_topics = false;  // Its records have append timestamps, and are read in append order by default.

@@ -1,6 +1,5 @@
 #include "connectors/jdbc/jdbc_committer.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -38,23 +37,6 @@ std::vector<std::string> SplitIntoParts(std::vector<std::string> segments, size_
     }
   }
   return parts;
-}
-
-// An updating query stages every change, so that an earlier one can take the place of a skipped row. The server needs
-// only the last line of each key.
-std::string SelectLastRows(const std::vector<int>& key_columns, std::string_view lines) {
-  absl::flat_hash_map<std::string, size_t> row_indexes;  // By key.
-  std::vector<std::string_view> rows;
-  ForEachStagedLine(lines, [&](std::string_view line) {
-    const auto [entry, is_new] = row_indexes.try_emplace(ExtractPrimaryKey(key_columns, line), rows.size());
-    if (!is_new) rows[std::exchange(entry->second, rows.size())] = {};
-    rows.push_back(line);
-  });
-  std::string last_lines;
-  for (const std::string_view row : rows) {
-    if (row.data() != nullptr) last_lines.append(row).push_back('\n');
-  }
-  return last_lines;
 }
 
 // `writer` is a PublisherOptions or a CompletenessMarker.
@@ -158,8 +140,6 @@ class JdbcPublisher final : public SinkPublisher {
   }
 
   void WriteRows(RowWriter& writer, std::string_view lines) {
-    std::string last_lines;
-    if (!sink_->key_columns.empty()) lines = last_lines = SelectLastRows(sink_->key_columns, lines);
     if (expects_new_keys_ && writer.TryAppendRows(lines)) return;
     expects_new_keys_ = false;
     const std::optional<std::string> rejection = writer.TryWriteRows(lines);

@@ -237,6 +237,10 @@ std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publ
   connection_.ExecuteStatement("BEGIN");
   // This comes first, because DDL that waits for a stale publisher would keep this session from the table's lock.
   LockUnit(connection_, unit_key, publisher);
+  // A waiter must hold no lock on the table: a trigger of the holder could need it, and the server sees no such
+  // deadlock.
+  const bool has_destination_lock = FindInsertHooks(connection_, sink_table_.qualified_name).RunsUserCode();
+  if (has_destination_lock) LockDestination(connection_, destination_id, publisher);
   LockPostgresTable(connection_, sink_table_, TableAccess::kWrite);
   const std::string statement =
       fmt::format("INSERT INTO {} VALUES ($1, $2, $3, $4, $5, {}) ON CONFLICT DO NOTHING RETURNING 1", unit_table_name_,
@@ -253,7 +257,8 @@ std::optional<PostgresTable> MarkerTable::BeginPart(const PublisherOptions& publ
   if (is_new_part) {
     CheckPredecessorsExist(unit_key, position.predecessor_count);
     PostgresTable table = DescribeSinkTable();
-    if (table.hooks.RunsUserCode()) LockDestination(connection_, destination_id, publisher);
+    if (table.hooks.RunsUserCode() && !has_destination_lock)
+      throw TransientError("{} has gained a rule or a trigger during a write", options_.description);
     return table;
   }
   // A commit becomes visible without a synchronous standby if its session ends while it waits. A later write is

@@ -71,26 +71,6 @@ std::string FormatCollationTests(const PostgresConnection& connection) {
       can_list_collations ? "(SELECT collisdeterministic FROM pg_collation c WHERE c.oid = attcollation)" : "false");
 }
 
-// The flags of pg_class, which replace a hidden catalog, also count other events, foreign keys and dropped objects.
-InsertHooks FindInsertHooks(PostgresConnection& connection, const std::string& qualified_name) {
-  const bool can_list_rules = connection.CanAccess({"pg_rewrite"});
-  const PostgresRow row = connection.ExecuteStatement(
-      fmt::format(
-          "SELECT relkind = 'v', row_security_active(oid), EXISTS (SELECT FROM ({}) rules (table_oid) "
-          "WHERE table_oid = sink.oid OR sink.relkind = 'v'), EXISTS (SELECT FROM ({}) triggers (table_oid) "
-          "WHERE table_oid = sink.oid OR sink.relkind = 'p' AND pg_partition_root(table_oid) = "
-          "pg_partition_root(sink.oid)) FROM pg_class sink WHERE oid = $1::regclass",
-          can_list_rules ? "SELECT ev_class FROM pg_rewrite WHERE ev_type = '3'"
-                         : "SELECT oid FROM pg_class WHERE relhasrules",
-          // The bits 4 and 16 stand for INSERT and UPDATE.
-          connection.CanAccess({"pg_trigger"})
-              ? "SELECT tgrelid FROM pg_trigger WHERE tgenabled <> 'D' AND tgtype & 20 <> 0 AND (NOT tgisinternal "
-                "OR tgconstrrelid IN (tgrelid, pg_partition_root(tgrelid)))"
-              : "SELECT oid FROM pg_class WHERE relhastriggers"),
-      {qualified_name})[0];
-  return {row[0] == "t", row[1] == "t", row[2] == "t", row[3] == "t"};
-}
-
 std::map<std::string, CatalogColumn> ListColumns(PostgresConnection& connection, const std::string& qualified_name) {
   std::map<std::string, CatalogColumn> columns;
   for (const PostgresRow& row : connection.ExecuteStatement(
@@ -134,6 +114,26 @@ void LockPostgresTable(PostgresConnection& connection, const PostgresTableName& 
   connection.ExecuteStatement(access == TableAccess::kRead
                                   ? fmt::format("SELECT FROM {} LIMIT 0", name.qualified_name)
                                   : fmt::format("EXPLAIN INSERT INTO {} DEFAULT VALUES", name.qualified_name));
+}
+
+// The flags of pg_class, which replace a hidden catalog, also count other events, foreign keys and dropped objects.
+InsertHooks FindInsertHooks(PostgresConnection& connection, const std::string& qualified_name) {
+  const bool can_list_rules = connection.CanAccess({"pg_rewrite"});
+  const PostgresRow row = connection.ExecuteStatement(
+      fmt::format(
+          "SELECT relkind = 'v', row_security_active(oid), EXISTS (SELECT FROM ({}) rules (table_oid) "
+          "WHERE table_oid = sink.oid OR sink.relkind = 'v'), EXISTS (SELECT FROM ({}) triggers (table_oid) "
+          "WHERE table_oid = sink.oid OR sink.relkind = 'p' AND pg_partition_root(table_oid) = "
+          "pg_partition_root(sink.oid)) FROM pg_class sink WHERE oid = $1::regclass",
+          can_list_rules ? "SELECT ev_class FROM pg_rewrite WHERE ev_type = '3'"
+                         : "SELECT oid FROM pg_class WHERE relhasrules",
+          // The bits 4 and 16 stand for INSERT and UPDATE.
+          connection.CanAccess({"pg_trigger"})
+              ? "SELECT tgrelid FROM pg_trigger WHERE tgenabled <> 'D' AND tgtype & 20 <> 0 AND (NOT tgisinternal "
+                "OR tgconstrrelid IN (tgrelid, pg_partition_root(tgrelid)))"
+              : "SELECT oid FROM pg_class WHERE relhastriggers"),
+      {qualified_name})[0];
+  return {row[0] == "t", row[1] == "t", row[2] == "t", row[3] == "t"};
 }
 
 PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options,

@@ -55,6 +55,9 @@ bool HasPostgresType(const DataType& type);
 // Throws JobError if the table does not exist.
 PostgresTableName ResolvePostgresTable(PostgresConnection& connection, const JdbcOptions& options);
 
+// Takes no lock.
+InsertHooks FindInsertHooks(PostgresConnection& connection, const std::string& qualified_name);
+
 // Takes no lock. Throws JobError if a declared column does not exist or has another kind of type.
 PostgresTable DescribePostgresTable(PostgresConnection& connection, const JdbcOptions& options,
                                     const PostgresTableName& name);

@@ -95,8 +95,6 @@ std::optional<std::string> RowWriter::RunInSavepoint(const std::function<void()>
   connection_.ExecuteStatement("SAVEPOINT before_rows");
   try {
     write();
-    // A deferred constraint would reject the row only at the COMMIT.
-    connection_.ExecuteStatement("SET CONSTRAINTS ALL IMMEDIATE");
   } catch (const StatementLimitError&) {
     throw;
   } catch (const JobError& error) {

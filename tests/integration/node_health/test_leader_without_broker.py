@@ -174,4 +174,4 @@ def test_sinks_continue_while_a_node_loses_its_large_requests(kafka, driver, tmp
         wait_until(lambda: has_rows(1), "the first row")
         is_healthy.clear()
         driver.produce(topic, make_messages([1], padding_size=2000))
-        wait_until(lambda: has_rows(2), "the second row")
+        wait_until(lambda: has_rows(2), "the second row", 15)

@@ -8,6 +8,7 @@ import pytest
 from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, format_options, get_table_options
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 from postgres_jobs import write_copy_job, write_sequence_job
 
@@ -50,7 +51,9 @@ def test_running_totals_continue_after_a_rejected_key_is_skipped(tmp_path, datab
 
 
 @pytest.mark.parametrize(
-    "constraint", ["CHECK (id <> 37)", "REFERENCES orders DEFERRABLE INITIALLY DEFERRED"], ids=["check", "deferred"]
+    "constraint",
+    ["CHECK (id <> 37)", pytest.param("REFERENCES orders DEFERRABLE INITIALLY DEFERRED", marks=mark_known_bug(675))],
+    ids=["check", "deferred"],
 )
 def test_only_the_row_that_violates_a_constraint_is_skipped(tmp_path, database, constraint):
     database.execute_sql(f"""
@@ -95,3 +98,12 @@ def test_statement_timeout_names_no_valid_row(tmp_path, database):
     ).stderr
     assert "statement timeout" in error
     assert "sink.skip.rows" not in error
+
+
+def test_error_names_no_row_whose_deferred_reference_follows(tmp_path, database):
+    database.execute_sql("""CREATE TABLE invoices (
+        id integer PRIMARY KEY CHECK (id <> 2), other_id integer REFERENCES invoices DEFERRABLE INITIALLY DEFERRED)""")
+    (tmp_path / "charges.csv").write_text("1,3\n2,2\n3,1\n")
+    write_copy_job(tmp_path, FILE_SOURCE, database.get_table_options("invoices"), "id INT, other_id INT")
+    error = run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, expected_status=FAILED_STATUS).stderr
+    assert "The row is: 2" in error

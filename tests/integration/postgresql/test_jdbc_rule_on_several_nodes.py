@@ -8,6 +8,8 @@ import pytest
 from background_process import RunningJob
 from cluster_client import wait_for_nodes
 from fault_proxies import run_postgres_proxy
+from kafka_jobs import write_job
+from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from postgres_jobs import write_copy_job
 
@@ -83,3 +85,39 @@ def test_stale_holder_of_the_lock_is_ended(tmp_path, database, keeps_leader):
         finally:
             is_released.set()
     assert database.count_rows("invoices") == ID_COUNT
+
+
+def test_trigger_may_lock_its_table(tmp_path, database):
+    database.execute_sql("""CREATE TABLE invoices (id integer, amount numeric(8, 2));
+        CREATE FUNCTION lock_table() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_sleep(0.5); LOCK TABLE invoices IN SHARE ROW EXCLUSIVE MODE; RETURN NULL; END';
+        CREATE TRIGGER on_insert BEFORE INSERT ON invoices EXECUTE FUNCTION lock_table()""")
+    write_files(tmp_path, "1")
+    write_copy_job(tmp_path, FILE_SOURCE, database.get_table_options("invoices"))
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, "--nodes", 3, timeout=120)
+    assert database.count_rows("invoices") == FILE_COUNT * ID_COUNT
+
+
+@mark_known_bug(728)
+def test_after_trigger_sees_no_later_row(tmp_path, database):
+    database.execute_sql("""CREATE TABLE invoices (id integer, version integer);
+        CREATE FUNCTION delete_other_versions() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN DELETE FROM invoices WHERE id = NEW.id AND version <> NEW.version; RETURN NULL; END';
+        CREATE TRIGGER keep_last AFTER INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION delete_other_versions()""")
+    (tmp_path / "charges").write_text("1,1\n1,2\n")
+    write_copy_job(tmp_path, FILE_SOURCE, database.get_table_options("invoices"), "id INT, version INT")
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, "--checkpoint-interval", "1h")
+    assert database.dump_table("invoices") == ["1\t2"]
+
+
+@mark_known_bug(729)
+def test_foreign_key_finds_an_earlier_row_with_another_key(tmp_path, database):
+    row_count = 100_000
+    database.execute_sql("CREATE TABLE tree (id integer PRIMARY KEY, parent_id integer REFERENCES tree)")
+    (tmp_path / "charges").write_text("".join(f"{id_},{id_ // 2}\n" for id_ in range(row_count)))
+    columns = "id INT, parent_id INT"
+    query = "SELECT id, MAX(parent_id) FROM events GROUP BY id"
+    key = ", PRIMARY KEY (id) NOT ENFORCED"
+    write_job(tmp_path, FILE_SOURCE, database.get_table_options("tree"), columns, columns + key, query)
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, "--checkpoint-interval", "1h")
+    assert database.count_rows("tree") == row_count
