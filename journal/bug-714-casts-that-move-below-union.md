@@ -11,6 +11,4 @@ a branch omits a cast, so that other plans stay as they are. All 468 queries giv
 
 **Cost.** Such a query gets another plan. A stored plan of 0.4.0 [counts as refused](bug-543-ttl-hint-of-nested-join.md), and an earlier job's query as changed. For a filter, `TRY_CAST` gives the earlier plan, and so keeps the state.
 
-**Still open.** A filter keeps the implicit cast of a function such as ARRAY_CONTAINS. Omitting it gives Flink's rows, but changes a recorded plan of 0.3.0, and so needs an upgrade step. `implicit_cast_above_union` is an expected failure.
-
-**Test.** The cases `filter_cast_above_union_is_omitted` and `length_casts_above_union`.
+**Test.** The cases `filter_cast_above_union_is_omitted`, `implicit_cast_above_union` and `length_casts_above_union`.

@@ -19,12 +19,11 @@ bool HasUncheckedLength(const Expression& value, const Relation& relation, const
   return HasUncheckedLength(source, *relation.inputs[0], target);
 }
 
-ExpressionPtr OmitCasts(const ExpressionPtr& expression, const Relation& branch, bool keeps_implicit_casts = false) {
+ExpressionPtr OmitCasts(const ExpressionPtr& expression, const Relation& branch) {
   Expressions arguments = expression->arguments;
-  for (ExpressionPtr& argument : arguments) argument = OmitCasts(argument, branch, keeps_implicit_casts);
+  for (ExpressionPtr& argument : arguments) argument = OmitCasts(argument, branch);
   const bool is_try_cast = expression->call_location.line != 0 && !expression->is_explicit_conversion;
-  if (expression->function_name == "LEFT" && !is_try_cast &&
-      (expression->is_explicit_conversion || !keeps_implicit_casts)) {
+  if (expression->function_name == "LEFT" && !is_try_cast) {
     const DeclaredLength& target = arguments[1]->constraints.length;
     const bool is_padded = target.is_fixed && arguments[0]->function_name == "||";
     const ExpressionPtr& text = is_padded ? arguments[0]->arguments[0] : arguments[0];
@@ -60,8 +59,8 @@ bool LosesCastInBranch(const ExpressionPtr& value, const Relation& relation) {
          });
 }
 
-Expressions OmitBranchCasts(Expressions values, const Relation& branch, bool keeps_implicit_casts) {
-  for (ExpressionPtr& value : values) value = OmitCasts(value, branch, keeps_implicit_casts);
+Expressions OmitBranchCasts(Expressions values, const Relation& branch) {
+  for (ExpressionPtr& value : values) value = OmitCasts(value, branch);
   return values;
 }
 

@@ -5,9 +5,8 @@
 namespace lockstep {
 
 // Returns `values`, which move below a UNION ALL, without the casts to VARCHAR(n) or CHAR(n) that Flink omits in
-// `branch` because the column is declared to fit there. With `keeps_implicit_casts`, only those that were written as
-// CAST.
-Expressions OmitBranchCasts(Expressions values, const Relation& branch, bool keeps_implicit_casts = false);
+// `branch` because the column is declared to fit there.
+Expressions OmitBranchCasts(Expressions values, const Relation& branch);
 
 // Whether Flink omits such a cast of `value` if it moves the value through the projections and filters at the top of
 // `relation`.

@@ -313,8 +313,7 @@ class FilterPusher {
     std::vector<RelationPtr> inputs;
     inputs.reserve(relation_->inputs.size());
     for (const RelationPtr& input : relation_->inputs)
-      inputs.push_back(
-          PushConjuncts(input, OmitBranchCasts(conjuncts_, *input, /*keeps_implicit_casts=*/true), propagation_));
+      inputs.push_back(PushConjuncts(input, OmitBranchCasts(conjuncts_, *input), propagation_));
     conjuncts_.clear();
     if (!union_relation.joins_grouping_sets && !std::ranges::all_of(inputs, HasFalseFilter))
       std::erase_if(inputs, HasFalseFilter);
