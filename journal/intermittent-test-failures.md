@@ -56,3 +56,8 @@ A tester noted that it would then miss a node that keeps the old certificate acr
 
 The test servers took ports up to 32,000, which is below Linux's default range for client sockets. On a machine whose range began at 16,384, a server failed to start in 5 of 11 runs
 of a part of the suite. `find_free_port` now reads the range.
+
+## A bounded job that finished before its stop
+
+`test_unsaved_options_are_confirmed_once` failed in one of nine runs of the suite: its job read all 150,000 events in 0.26 s, before `run_until_event` could stop it. That function now
+undoes such a run and repeats it with more frequent checkpoints, as `commit_file_prefix` does for [bug 589](bug-589-tests-race-their-jobs.md). Its callers' assertions are unchanged.

@@ -11,6 +11,7 @@ The archives `version-1-*` are from release 0.1.0.
 
 import json
 import os
+import shutil
 import signal
 import sys
 import tarfile
@@ -24,6 +25,7 @@ from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import format_options
 from lockstep_command import PROJECT_ROOT, run_lockstep
+from server_process import wait_until
 
 SAVEPOINT_DIRECTORY = PROJECT_ROOT / "tests" / "savepoints"
 BROKER_SETTINGS = {"log.index.size.max.bytes": 4096}
@@ -188,11 +190,35 @@ def confirm_options(directory):
     (directory / "job.sql").write_text(OPTIONS_CONFIRMATION + (directory / "job.sql").read_text())
 
 
+def copy_store_and_output(source_directory, target_directory):
+    for name in (".lockstep", "output"):
+        shutil.rmtree(target_directory / name, ignore_errors=True)
+        if (source_directory / name).exists():
+            shutil.copytree(source_directory / name, target_directory / name)
+
+
 def run_until_event(directory, event_count, *options):
-    with ObservedJob(directory, "--batch-size", 2, *options) as job:
-        job.wait_for_input(event_count)
-        job.wait_for_checkpoints(1)
-        assert "Stopped" in job.stop()
+    """Stops the job within its input. A run that finishes first is undone, so its speed cannot change the outcome."""
+
+    def try_run(*interval_options):
+        job = ObservedJob(directory, "--batch-size", 2, *interval_options, *options)
+        try:
+            with job:
+                job.wait_for_input(event_count)
+                job.wait_for_checkpoints(1)
+                assert "Stopped" in job.stop()
+        except AssertionError:
+            if "Finished at" not in job.read_log():
+                raise
+            copy_store_and_output(backup_directory, directory)
+            return False
+        return True
+
+    with tempfile.TemporaryDirectory() as backup_name:
+        backup_directory = Path(backup_name)
+        copy_store_and_output(directory, backup_directory)
+        if not try_run():
+            wait_until(lambda: try_run("--checkpoint-interval", "10ms"), "a stop within the input")
 
 
 def record_file_job(directory, *options):
