@@ -7,9 +7,9 @@ the other's filter, repeated the ids 6 and 8 or lost 7 and 9.
 
 **Cause.** The advice is right only if no record moves between the tables. Each step was compared only with the plan before it; an edit remembered a removed query, but no removed branch or narrowed filter, and a successor nothing.
 
-**Fix.** Both messages and pages advise only equal positions, and say that steps transfer no records.
+**Invariant.** No changed branch starts before the position at which another branch of its sink has ended, while a table of the job is behind that position.
 
-**Still open.** The second step is accepted although it repeats records, after a narrowed filter in an edit and after any ended branch in a successor. The job's spec must keep the position of each ended branch until every table has passed it.
+**Fix.** Both messages and pages advise only equal positions, and say that steps transfer no records. `JobSpec.ended_branches` keeps each such position through edits and successors, until every table has passed it.
 
 | Option for the lost ids | Verdict |
 |---|---|
@@ -18,4 +18,6 @@ the other's filter, repeated the ids 6 and 8 or lost 7 and 9.
 
 So a user who removes a lagging branch, and later widens the other, has no rows for the records between, as the SQL of each step says.
 
-**Tests.** `test_a_second_edit_cannot_repeat_a_branch_that_the_first_has_ended` and `test_a_later_run_cannot_repeat_a_branch_that_has_ended`. The latter, and the case `narrowed` of the former, are expected to fail.
+**Cost.** After a change of the leading table's filter, a change over the lagging one waits until that table has passed the position.
+
+**Tests.** `test_a_second_edit_cannot_repeat_a_branch_that_the_first_has_ended` and `test_a_later_run_cannot_repeat_a_branch_that_has_ended`.

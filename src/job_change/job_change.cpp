@@ -38,6 +38,7 @@ proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& save
   *spec.mutable_state_names() = saved_spec.state_names();
   spec.set_first_chained_start_id(saved_spec.first_chained_start_id());
   *spec.mutable_removed_queries() = saved_spec.removed_queries();
+  *spec.mutable_ended_branches() = saved_spec.ended_branches();
   *spec.mutable_former_versions() = saved_spec.former_versions();
   *spec.mutable_output_gaps() = saved_spec.output_gaps();
   *spec.mutable_event_time_bounds() = saved_spec.event_time_bounds();

@@ -214,4 +214,29 @@ void CheckBranchPositions(const LogicalPlan& plan, const OutputBranches& earlier
   }
 }
 
+OutputBranch DecodeEndedBranch(const proto::EndedBranch& ended) {
+  return {.tables = {ended.table()}, .may_leave_gap = true};
+}
+
+void RecordEndedBranches(int sink_index, const OutputBranches& branches, const TablePositionList& positions,
+                         proto::JobSpec& spec) {
+  for (const OutputBranch& branch : branches) {
+    for (const proto::TablePositions& table : branch.tables) {
+      const auto is_recorded = [&](const proto::EndedBranch& ended) {
+        return ended.sink_index() == sink_index && ended.table().SerializeAsString() == table.SerializeAsString();
+      };
+      if (!IsAheadOfAnyTable(table, positions) || std::ranges::any_of(spec.ended_branches(), is_recorded)) continue;
+      proto::EndedBranch& ended = *spec.add_ended_branches();
+      ended.set_sink_index(sink_index);
+      *ended.mutable_table() = table;
+    }
+  }
+}
+
+bool IsAheadOfAnyTable(const proto::TablePositions& end, const TablePositionList& positions) {
+  return std::ranges::any_of(positions, [&](const proto::TablePositions& start) {
+    return start.table_index() != end.table_index() && ComparePositions(end, start).repeats_records;
+  });
+}
+
 }  // namespace lockstep

@@ -49,4 +49,14 @@ void EraseContinuedBranches(OutputBranches& earlier, OutputBranches& current);
 void CheckBranchPositions(const LogicalPlan& plan, const OutputBranches& earlier, const OutputBranches& current,
                           std::string_view remedy);
 
+// Returns the branch by which CheckBranchPositions keeps a later change from repeating the records of `ended`.
+OutputBranch DecodeEndedBranch(const proto::EndedBranch& ended);
+
+// Adds the tables of `branches` to the spec's `ended_branches` that are ahead of one of the job's `positions`.
+void RecordEndedBranches(int sink_index, const OutputBranches& branches, const TablePositionList& positions,
+                         proto::JobSpec& spec);
+
+// Whether a reader from one of `positions` would repeat records before `end`.
+bool IsAheadOfAnyTable(const proto::TablePositions& end, const TablePositionList& positions);
+
 }  // namespace lockstep

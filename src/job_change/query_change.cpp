@@ -589,7 +589,14 @@ class QueryChanges {
       IsUnchanged(index) ? unchanged_saved_indexes.insert(saved_indexes_[index])
                          : sink_indexes.insert(current_.queries(index).sink_index());
     }
-    if (sink_indexes.empty()) return;
+    if (sink_indexes.empty() && spec_.ended_branches().empty()) return;
+    TablePositionList positions;
+    for (const Identity::Query& query : current_.queries())
+      positions.MergeFrom(ListQueryPositions(manifest_, current_, query));
+    EraseIf(*spec_.mutable_ended_branches(), [&](const proto::EndedBranch& ended) {
+      return !plan_.connectors.sinks.contains(ended.sink_index()) || HasNewDestination(ended.sink_index()) ||
+             !IsAheadOfAnyTable(ended.table(), positions);
+    });
     const LogicalPlan saved_plan = manifest_.spec().plan().empty() ? LogicalPlan() : ReadStoredPlan(manifest_.spec());
     for (const int sink_index : sink_indexes) {
       OutputBranches earlier;
@@ -603,12 +610,13 @@ class QueryChanges {
                              ListQueryPositions(checkpoint_, saved_, query),
                              {.may_leave_gap = query.is_stateful() && IsRemoved(saved_index)}, earlier);
       }
-      CheckChangedBranches(sink_index, std::move(earlier));
+      CheckChangedBranches(sink_index, std::move(earlier), positions);
     }
   }
 
-  // `earlier` has the branches of the destination's saved queries that this edit changes or removes.
-  void CheckChangedBranches(int sink_index, OutputBranches earlier) {
+  // `earlier` has the branches of the destination's saved queries that this edit changes or removes. `positions` are
+  // those of all current queries.
+  void CheckChangedBranches(int sink_index, OutputBranches earlier, const TablePositionList& positions) {
     OutputBranches current;
     for (int index = 0; index < current_.queries_size(); ++index) {
       const Query& query = plan_.logical_plan.queries[index];
@@ -633,6 +641,11 @@ class QueryChanges {
       });
     };
     OutputBranches ended;
+    for (const proto::EndedBranch& branch : spec_.ended_branches()) {
+      if (HasDestination(sink_index, GetTable(current_, branch.sink_index())))
+        ended.push_back(DecodeEndedBranch(branch));
+    }
+    RecordEndedBranches(sink_index, earlier, positions, spec_);
     for (int index = 0; index < spec_.removed_queries_size(); ++index) {
       proto::RemovedQuery& removed = *spec_.mutable_removed_queries(index);
       if (!HasDestinationOf(sink_index, removed)) continue;

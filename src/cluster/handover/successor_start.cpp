@@ -58,9 +58,10 @@ proto::TablePositions EncodeStartOffsets(const proto::PlanIdentity::Table& table
   return EncodeTablePositions(table, partitions, offsets);
 }
 
-// MatchRemainingInput goes by names. This checks its result, `starts`, against what the queries of both jobs select.
+// MatchRemainingInput goes by names. This checks its result, `starts`, against what the queries of both jobs select,
+// and records in `spec` the branches that later runs must not repeat.
 void CheckBranchesContinue(const proto::Manifest& predecessor, const PhysicalPlan& plan,
-                           const TablePositionList& starts) {
+                           const TablePositionList& starts, proto::JobSpec& spec) {
   if (predecessor.spec().plan().empty()) return;
   const proto::PlanIdentity& identity = predecessor.identity();
   const LogicalPlan stored_plan = ReadStoredPlan(predecessor.spec());
@@ -77,9 +78,15 @@ void CheckBranchesContinue(const proto::Manifest& predecessor, const PhysicalPla
       const std::vector<PartitionInfo> partitions = ListRemainingPartitions(predecessor, table_index, offsets);
       *ends.Add() = EncodeStartOffsets(GetTable(identity, table_index), partitions, partitions);
     }
-    OutputBranches& branches = earlier[query.sink->declared_name];
-    AppendOutputBranches(&query, ends, {}, branches);
-    // The jobs number their tables independently.
+    AppendOutputBranches(&query, ends, {}, earlier[query.sink->declared_name]);
+  }
+  for (const proto::EndedBranch& ended : predecessor.spec().ended_branches()) {
+    if (const auto branches = earlier.find(stored_plan.tables.at(ended.sink_index())->declared_name);
+        branches != earlier.end())
+      branches->second.push_back(DecodeEndedBranch(ended));
+  }
+  // The jobs number their tables independently.
+  for (auto& [name, branches] : earlier) {
     for (OutputBranch& branch : branches) {
       for (proto::TablePositions& table : branch.tables) table.set_table_index(-1);
     }
@@ -102,6 +109,12 @@ void CheckBranchesContinue(const proto::Manifest& predecessor, const PhysicalPla
         plan.logical_plan, *ended, *started,
         "First run the earlier queries once more with the same end offsets in both tables. Dividing the change among "
         "several runs does not transfer the records between their ends");
+  }
+  for (const Query& query : plan.logical_plan.queries) {
+    for (const auto& [ended, started] : related_sinks) {
+      if (started == &current.at(query.sink->declared_name))
+        RecordEndedBranches(query.sink->table_index, *ended, starts, spec);
+    }
   }
 }
 
@@ -139,7 +152,7 @@ void InheritPositions(const proto::Manifest& predecessor, const PhysicalPlan& pl
     SetPartitions(manifest, table_index, partitions);
     *starts.Add() = EncodeStartOffsets(GetTable(identity, table_index), partitions, input.partitions);
   }
-  CheckBranchesContinue(predecessor, plan, starts);
+  CheckBranchesContinue(predecessor, plan, starts, *manifest.mutable_spec());
 }
 
 }  // namespace lockstep

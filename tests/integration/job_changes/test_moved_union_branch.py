@@ -8,7 +8,6 @@ import subprocess
 import pytest
 from background_process import RunningJob
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages
-from known_bugs import mark_known_bug
 from lockstep_command import BINARY, REFUSED_STATUS, read_committed_rows, run_lockstep
 
 END_OPTIONS = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:6"}
@@ -188,7 +187,7 @@ def test_only_an_existing_sink_column_can_be_taken_over(kafka, driver, tmp_path)
 
 @pytest.mark.parametrize(
     "narrowed_queries",
-    [[], pytest.param(["SELECT id, 0 FROM events WHERE id < 0"], marks=mark_known_bug(702))],
+    [[], ["SELECT id, 0 FROM events WHERE id < 0"]],
     ids=["removed", "narrowed"],
 )
 def test_a_second_edit_cannot_repeat_a_branch_that_the_first_has_ended(narrowed_queries, kafka, driver, tmp_path):

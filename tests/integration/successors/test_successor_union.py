@@ -4,7 +4,6 @@ import json
 
 import pytest
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, make_messages
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 
 EVEN_IDS = "SELECT id FROM recent WHERE MOD(id, 2) = 0"
@@ -93,7 +92,6 @@ def test_a_branch_moves_to_another_table_only_after_equal_ends(queries, run_quer
     assert read_ids(tmp_path) == list(range(20))
 
 
-@mark_known_bug(702)
 def test_a_later_run_cannot_repeat_a_branch_that_has_ended(run_queries, tmp_path):
     merged = {"ids": "SELECT id FROM settled"}
     run_queries(0, {"ids": f"{EVEN_IDS} UNION ALL {ODD_IDS}"}, (10, 6))
