@@ -8,3 +8,6 @@
 A failing result before a query's saved watermark is skipped: the job has passed it, so it either skipped it too or computed it before the query shared the operator. A later one still fails the command.
 
 **Test.** `test_later_records_do_not_fail_the_replay_of_a_former_version` and `test_earlier_records_do_not_fail_the_replay_of_a_query_over_a_shared_operator`.
+
+**What remains.** The first of these tests failed in a repeated run of the suite. The recorded positions are those of the next attempt's first checkpoint, so they can include records that the version never got.
+Its own last positions would have to be stored. The test's case without a checkpoint before the failing records is an expected failure again.

@@ -61,3 +61,8 @@ of a part of the suite. `find_free_port` now reads the range.
 
 `test_unsaved_options_are_confirmed_once` failed in one of nine runs of the suite: its job read all 150,000 events in 0.26 s, before `run_until_event` could stop it. That function now
 undoes such a run and repeats it with more frequent checkpoints, as `commit_file_prefix` does for [bug 589](bug-589-tests-race-their-jobs.md). Its callers' assertions are unchanged.
+
+## A job that always failed before its first checkpoint
+
+`test_an_entry_in_another_numbering_is_compared_with_the_consumed_records` repeats a run until one has saved a checkpoint among the records, before it fails at the last line. On one machine none did in 120 s.
+I infer that an early run had saved the leading blank lines, and that the rest took less than the interval of 10 ms. Each run now starts from an empty store, with an interval of 1 ms. That still took 5 to 29 runs, so the file also has ten times the records. The assertions are unchanged.

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from adoption_jobs import VIEWS, preview_edit
-from cluster_client import get_status
+from cluster_client import get_status, wait_for_checkpoints
 from event_jobs import read_audit, verify_job, wait_until_verified
 from hoisting_jobs import WINDOWS
 from kafka_jobs import FILE_SINK, create_topic, format_options
@@ -227,7 +227,8 @@ def test_an_edit_that_would_discard_an_outgoing_version_is_refused(topic, tmp_pa
     run_lockstep(tmp_path, "run", "job.sql", "--dry-run", "--open-windows", "discard")
 
 
-def test_later_records_do_not_fail_the_replay_of_a_former_version(topic, tmp_path):
+@pytest.mark.parametrize("checkpoint_count", [2, pytest.param(0, marks=mark_known_bug(469, is_deterministic=False))])
+def test_later_records_do_not_fail_the_replay_of_a_former_version(topic, tmp_path, checkpoint_count):
     tables = topic.declare_table() + declare_sink("totals")
     topic.produce_seconds(range(15))
     with start_job(tmp_path, tables + format_insert("totals", total="SUM(2 / price)"), node_count=1):
@@ -236,6 +237,7 @@ def test_later_records_do_not_fail_the_replay_of_a_former_version(topic, tmp_pat
         topic.produce_seconds(range(15, 35))
         wait_for_window(tmp_path, "totals", 20)
         wait_for_switches(tmp_path)
+        wait_for_checkpoints(tmp_path, "job", checkpoint_count)
         topic.produce_seconds(range(35, 45), price=0)
         wait_for_window(tmp_path, "totals", 30)
     run_lockstep(tmp_path, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "replay/output")

@@ -2,6 +2,7 @@
 
 import gzip
 import random
+import shutil
 
 import pytest
 from csv_skip_jobs import add_content_hashes, read_suggested_entry
@@ -61,14 +62,19 @@ def test_entries_of_several_numberings_list_their_own_lines(line_count, expressi
 
 def test_an_entry_in_another_numbering_is_compared_with_the_consumed_records(tmp_path):
     """The leading blank lines put each record's offset above all offsets of the entries."""
-    record_count = 100_000
+    record_count = 1_000_000
     records = "".join(f"1,{index + 1}\n" for index in range(record_count))
     (tmp_path / "input.csv").write_text("\n" * (record_count + 1) + records + "1,x\n")
     add_content_hashes(write_csv_job(tmp_path, ONE_COLUMN, ["input.csv:0"]))
-    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
-    wait_until(
-        lambda: run_for_status(tmp_path, "run", "job.sql", *options) and any(read_file_ids(tmp_path)), "a checkpoint"
-    )
+    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "1ms"]
+
+    def try_run():
+        """Starts anew, because a run that resumes near the end would fail before its first checkpoint."""
+        for name in (".lockstep", "output"):
+            shutil.rmtree(tmp_path / name, ignore_errors=True)
+        return run_for_status(tmp_path, "run", "job.sql", *options) and any(read_file_ids(tmp_path))
+
+    wait_until(try_run, "a checkpoint")
     last_entry = f"input.csv:{record_count}"
     add_content_hashes(write_csv_job(tmp_path, ONE_COLUMN, [last_entry]))
     assert "already consumed" in run_job(tmp_path, FAILED_STATUS).stderr
