@@ -165,6 +165,18 @@ PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest
   return plan;
 }
 
+LogicalPlan RestoreStoredQueries(LogicalPlan plan, const proto::JobSpec& spec) {
+  if (spec.plan().empty()) return plan;
+  const LogicalPlan stored_plan = ReadStoredPlan(spec);
+  const auto is_declared = [](const TablePtr& table) { return table->declaration_index >= 0; };
+  // The assignments hold only for equal declarations.
+  if (std::ranges::count_if(stored_plan.tables, is_declared) != std::ranges::count_if(plan.tables, is_declared))
+    return plan;
+  plan = AssignTables(std::move(plan), ListTableAssignments(stored_plan));
+  KeepUnchangedPlans(stored_plan, plan);
+  return plan;
+}
+
 JobConnectors ContinueConnectors(const PhysicalPlan& submitted_plan, const LogicalPlan& plan,
                                  const std::filesystem::path& working_directory) {
   JobConnectors connectors = CreateConnectors(plan, working_directory);

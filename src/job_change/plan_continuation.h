@@ -21,6 +21,10 @@ PhysicalPlan ContinueStoredPlan(const PhysicalPlan& submitted_plan, const proto:
 PhysicalPlan DefineJob(const PhysicalPlan& submitted_plan, const proto::Manifest& manifest, OpenWindows open_windows,
                        proto::JobSpec& spec);
 
+// Returns `plan`, which this release has compiled from the SQL of `spec`, with the stored plans and their refusals, as
+// an admission of that SQL would keep them. It needs no connectors, and its result is not for execution.
+LogicalPlan RestoreStoredQueries(LogicalPlan plan, const proto::JobSpec& spec);
+
 // In these two, `plan` continues `submitted_plan`. Its connectors get the replayed partitions of that plan.
 JobConnectors ContinueConnectors(const PhysicalPlan& submitted_plan, const LogicalPlan& plan,
                                  const std::filesystem::path& working_directory);

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include "job_change/plan_continuation.h"
 #include "plan/refusals.h"
 #include "plan/upgrade_settings.h"
 #include "sql/compile_job.h"
@@ -50,7 +51,7 @@ void EnforceRefusalsOfUncheckedJob(const proto::Manifest& manifest) {
     return spdlog::warn("the SQL of job '{}' cannot be checked for refused queries: {}", manifest.spec().name(),
                         error.what());
   }
-  EnforceRefusalsOfStoredQueries(plan);
+  EnforceRefusalsOfStoredQueries(RestoreStoredQueries(std::move(plan), manifest.spec()));
 }
 
 }  // namespace lockstep

@@ -7,6 +7,12 @@
 namespace lockstep {
 namespace {
 
+// A join has one for each input.
+std::vector<int64_t> ListStateTtls(const LogicalNode& node) {
+  if (const auto* join = std::get_if<RegularJoinNode>(&node.operation)) return {join->GetTtl(0), join->GetTtl(1)};
+  return {GetStateTtl(node)};
+}
+
 bool HaveEqualOperators(const LogicalNodePtr& left_root, const LogicalNodePtr& right_root) {
   const LogicalNode& left = SkipCalcs(*left_root);
   const LogicalNode& right = SkipCalcs(*right_root);
@@ -15,7 +21,7 @@ bool HaveEqualOperators(const LogicalNodePtr& left_root, const LogicalNodePtr& r
       top != nullptr && top->keeps_last != std::get<TopNNode>(right.operation).keeps_last) {
     return false;
   }
-  return (GetStateTtl(left) == 0) == (GetStateTtl(right) == 0) &&
+  return ListStateTtls(left) == ListStateTtls(right) &&
          std::ranges::equal(left.inputs, right.inputs, HaveEqualOperators);
 }
 
