@@ -10,6 +10,6 @@ Found by the tester of the operator's tools.
 
 Starting from the checkpoint's watermarks was not possible, since the end of a bounded input raises them to the maximum.
 
-**Cost.** In watermark order, a single straggler after such a jump refuses the successor, although a job would drop it. The rules take their options from the successor, since a checkpoint has only their hashes.
+**Cost.** In watermark order, a single straggler after such a jump refused the successor, until [bug 739](bug-739-straggler-refuses-successor.md). The rules take their options from the successor, since a checkpoint has only their hashes.
 
 **Test.** `test_an_outlier_does_not_pass_the_boundary` in `test_successor_starts.py`.

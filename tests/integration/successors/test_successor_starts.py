@@ -202,6 +202,61 @@ def test_an_outlier_does_not_pass_the_boundary(order, outlier_second, unread_sec
     assert message in run_in_sequence(tmp_path, 1, AFTER + format_windows(topic, "next", options), REFUSED_STATUS)
 
 
+@pytest.mark.parametrize(
+    ("unread_seconds", "is_accepted"),
+    [
+        pytest.param([*range(60, 80), 15, *range(80, 90)], True, id="one_straggler"),
+        pytest.param([60, *[15] * 7, *range(61, 90)], True, id="seven_stragglers"),
+        pytest.param([60, *[15] * 8, *range(61, 90)], False, id="eight_stragglers"),
+        pytest.param([60, 15, *range(61, 90), *[20] * 8, 90], False, id="refuted_later"),
+        pytest.param([60, 15], False, id="last_row"),
+    ],
+)
+def test_only_a_refuted_jump_keeps_a_straggler_from_being_late(unread_seconds, is_accepted, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([*range(26), *range(35, 60)])
+    options = {"scan.order": "watermark"}
+    run_in_sequence(tmp_path, 0, UNTIL + format_windows(topic, "first", options))
+    topic.produce_seconds(unread_seconds)
+    log = run_in_sequence(
+        tmp_path, 1, AFTER + format_windows(topic, "next", options), 0 if is_accepted else REFUSED_STATUS
+    )
+    if is_accepted:
+        assert read_totals(tmp_path, "first") == {0: 10, 10: 10, 20: 6}
+        assert read_totals(tmp_path, "next") == {30: 5} | dict.fromkeys(range(40, 90, 10), 10)
+    else:
+        assert f"unread record at offset {51 + unread_seconds.index(15)}," in log
+
+
+def test_a_future_kafka_timestamp_does_not_pass_the_boundary(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver, settings={"message.timestamp.after.max.ms": 2**62})
+    future_ms = START_MS + 1000 * 2**32
+    topic.produce_seconds(range(10))
+    driver.produce(topic.name, [Message(json.dumps({"k": "a", "ms": future_ms}), 0, timestamp=future_ms)])
+    topic.produce_seconds(range(10, 20))
+    run_in_sequence(tmp_path, 0, UNTIL + format_windows(topic, "first"))
+    topic.produce_seconds(range(20, 45))
+    assert "unread record at offset 21" in run_in_sequence(
+        tmp_path, 1, AFTER + format_windows(topic, "next"), REFUSED_STATUS
+    )
+
+
+@pytest.mark.parametrize(
+    ("seconds", "partition"), [([596], 0), (range(601, 617), 1)], ids=["other_partition", "later_rows"]
+)
+def test_a_last_jump_passes_the_boundary_only_once_it_is_confirmed(seconds, partition, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver, partition_count=2)
+    topic.produce_seconds(range(45), partition=0)
+    topic.produce_seconds([*range(20), 600], partition=1)
+    options = {"scan.order": "watermark"}
+    run_in_sequence(tmp_path, 0, UNTIL + format_windows(topic, "first", options))
+    sql = AFTER + format_windows(topic, "next", options)
+    assert "1 has not passed the boundary" in run_in_sequence(tmp_path, 1, sql, REFUSED_STATUS)
+    topic.produce_seconds(seconds, partition=partition)
+    run_in_sequence(tmp_path, 1, sql)
+    assert read_totals(tmp_path, "first") == {0: 20, 10: 20, 20: 10}
+
+
 def test_a_successor_waits_for_the_trailing_rows_of_its_predecessor(kafka, driver, tmp_path):
     """The unmatched record of second 25 follows a newer one of its key, so its padded row is due after that one's."""
     topic = EventTopic(kafka, driver)

@@ -21,8 +21,8 @@ UNION ALL SELECT k, ts FROM wins;
 
 
 class EventTopic:
-    def __init__(self, kafka, driver, partition_count=1):
-        self.name = create_topic(driver, partition_count)
+    def __init__(self, kafka, driver, partition_count=1, settings=None):
+        self.name = create_topic(driver, partition_count, settings=settings)
         self._driver = driver
         self._options = get_table_options(kafka, self.name)
 
