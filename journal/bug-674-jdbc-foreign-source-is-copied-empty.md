@@ -9,4 +9,4 @@ and a materialized view as ways forward. Refusing every foreign table was reject
 
 **Cost.** Such a table is read twice, and one that changes during every read is refused. Two reloads that each begin just before one of two consecutive reads would still give an empty copy.
 
-**Test.** `tests/integration/postgresql/test_jdbc_foreign_source.py`.
+**Test.** `tests/integration/postgresql/test_jdbc_foreign_source.py`. The one with two reloads is expected to fail.

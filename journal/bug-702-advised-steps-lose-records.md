@@ -21,3 +21,4 @@ So a user who removes a lagging branch, and later widens the other, has no rows 
 **Cost.** After a change of the leading table's filter, a change over the lagging one waits until that table has passed the position.
 
 **Tests.** `test_a_second_edit_cannot_repeat_a_branch_that_the_first_has_ended` and `test_a_later_run_cannot_repeat_a_branch_that_has_ended`.
+`test_a_second_edit_omits_no_record_of_a_lagging_branch_that_the_first_has_removed` shows the lost ids, and is expected to fail.

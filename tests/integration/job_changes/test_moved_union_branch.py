@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from background_process import RunningJob
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, make_messages
+from known_bugs import mark_known_bug
 from lockstep_command import BINARY, REFUSED_STATUS, read_committed_rows, run_lockstep
 
 END_OPTIONS = {"scan.bounded.mode": "specific-offsets", "scan.bounded.specific-offsets": "partition:0,offset:6"}
@@ -199,3 +200,17 @@ def test_a_second_edit_cannot_repeat_a_branch_that_the_first_has_ended(narrowed_
     assert "would repeat records in 'results'" in preview_edit(tmp_path, REFUSED_STATUS)
     write_job([*narrowed_queries, odd.replace("id, 0", "id, 1")])
     preview_edit(tmp_path, 0)
+
+
+@mark_known_bug(702)
+def test_a_second_edit_omits_no_record_of_a_lagging_branch_that_the_first_has_removed(kafka, driver, tmp_path):
+    even, odd = "SELECT id, 0 FROM events WHERE MOD(id, 2) = 0", "SELECT id, 0 FROM copied WHERE MOD(id, 2) = 1"
+    write_job = start_lagging_job(kafka, driver, tmp_path, [even, odd])
+    for query in (even, "SELECT id, 0 FROM events"):
+        write_job([query])
+        preview = subprocess.run([BINARY, "run", "job.sql", "--dry-run"], cwd=tmp_path, capture_output=True, text=True)
+        if preview.returncode == REFUSED_STATUS:
+            assert "records in 'results'" in preview.stderr
+            return
+        run_until_row_count(tmp_path, 16, "--allow-changes")
+    assert read_ids(tmp_path, "results") == list(range(10))

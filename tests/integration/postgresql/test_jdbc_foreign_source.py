@@ -1,10 +1,12 @@
 """A 'jdbc' source over a foreign table has all its rows, although the remote server can reload it unnoticed."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from background_process import RunningJob
 from kafka_jobs import read_file_ids, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS
 from postgres_server import PASSWORD
 
@@ -36,6 +38,31 @@ def test_reloaded_foreign_table_is_copied_whole(tmp_path, database, table_name):
             job.wait_until(
                 lambda: database.count_rows("pg_locks WHERE relation = 'rates'::regclass AND NOT granted"), "the read"
             )
+        job.wait_for_exit(0)
+    assert read_file_ids(tmp_path) == list(range(1, ROW_COUNT + 1))
+
+
+@mark_known_bug(674)
+def test_foreign_table_is_copied_whole_if_both_reads_meet_a_reload(tmp_path, database):
+    """The second reload waits behind the first read, and so has its lock before the second read."""
+
+    def wait_for_lock_requests(count):
+        job.wait_until(
+            lambda: database.count_rows("pg_locks WHERE relation = 'rates'::regclass AND NOT granted") == count,
+            f"{count} lock requests",
+        )
+
+    write_job(tmp_path, database.get_table_options("remote_rates"))
+    reload = f"TRUNCATE rates; {LOAD_STATEMENT}"
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+        with contextlib.ExitStack() as second_reload:
+            with database.hold_transaction(reload):
+                job = stack.enter_context(RunningJob(tmp_path))
+                wait_for_lock_requests(1)
+                second_start = executor.submit(second_reload.enter_context, database.hold_transaction(reload))
+                wait_for_lock_requests(2)
+            second_start.result()
+            wait_for_lock_requests(1)
         job.wait_for_exit(0)
     assert read_file_ids(tmp_path) == list(range(1, ROW_COUNT + 1))
 
