@@ -35,12 +35,27 @@ bool FiltersRank(const Relation& relation) {
   return std::holds_alternative<RankRelation>(relation.operation);
 }
 
+// Whether Flink may reduce `comparison` of NOT NULL operands, as in `flag >= FALSE` or `value = value + 0`.
+bool MayReduceComparison(const Expression& comparison) {
+  const Expressions& operands = comparison.arguments;
+  if (operands[0]->type.kind == TypeKind::kBoolean) return true;
+  const auto left_columns = CollectColumns(*operands[0]);
+  const auto right_columns = CollectColumns(*operands[1]);
+  return std::ranges::all_of(operands, CanComputeUndeclaredNull) &&
+         std::ranges::find_first_of(left_columns, right_columns) != left_columns.end();
+}
+
 // Whether Flink's `call` is NULL for a NULL argument, and its planner does not reduce it for NOT NULL ones.
 bool IsStrict(const Expression& call) {
   static const std::set<std::string_view> kNames = {"+",   "-",      "*",        "/",           "||",    "ABS",  "CAST",
                                                     "MOD", "NEGATE", "TRY_CAST", "CHAR_LENGTH", "LOWER", "UPPER"};
-  if (IsComparison(call)) return ToString(*call.arguments[0]) != ToString(*call.arguments[1]);
-  return kNames.contains(call.function_name) && !call.type.IsNested();
+  if (IsComparison(call))
+    return !MayReduceComparison(call) && ToString(*call.arguments[0]) != ToString(*call.arguments[1]);
+  if (!kNames.contains(call.function_name) || call.type.IsNested()) return false;
+  // Whether Flink declares the sum of a date or time and an interval NOT NULL is not modeled.
+  if (call.arguments.size() == 2 && !call.type.IsNumeric()) return call.function_name == "||";
+  // Flink turns a cast of a BOOLEAN to an exact number into a CASE.
+  return call.arguments[0]->type.kind != TypeKind::kBoolean || !call.type.IsNumeric() || call.type.IsFloatingPoint();
 }
 
 ExpressionPtr RemoveGuards(const ExpressionPtr& value) {

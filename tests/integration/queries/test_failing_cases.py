@@ -7,6 +7,11 @@ from lockstep_command import FAILED_STATUS, PROJECT_ROOT, prepare_job, read_comm
 
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "failing_cases"
 EXPECTED_REWRITES = {
+    "lag_comparison_cast_to_integer": "write COALESCE(LAG(value, offset) OVER ..., default)",
+    "lag_date_plus_interval": "write COALESCE(LAG(value, offset) OVER ..., default)",
+    "lag_reduced_comparison": "write COALESCE(LAG(value, offset) OVER ..., default)",
+    "lag_reduced_comparison_boolean": "write COALESCE(LAG(value, offset) OVER ..., default)",
+    "lag_comparison_cast_to_integer_overflow": "widen the DECIMAL, or use TRY_CAST",
     "lag_not_null_default_in_view": "write COALESCE(LAG(value, offset) OVER ..., default)",
     "not_null_overflow_beside_row_number": "widen the DECIMAL, or use TRY_CAST",
     "not_null_overflow_that_flink_keeps": "widen the DECIMAL, or use TRY_CAST",
