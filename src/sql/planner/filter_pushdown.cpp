@@ -323,8 +323,17 @@ class FilterPusher {
 
   RelationPtr operator()(const UnnestRelation& unnest) const {
     Expressions moved = ExtractConjuncts(conjuncts_, unnest.arrays.front()->column_index);
-    return MakeRelation(unnest, {PushConjuncts(relation_->inputs[0], std::move(moved), propagation_)},
-                        relation_->location);
+    RelationPtr input = relation_->inputs[0];
+    // Flink computes the arrays above a union, so no branch omits their casts.
+    const auto* project = std::get_if<ProjectRelation>(&input->operation);
+    const auto loses_cast = [&](const ExpressionPtr& value) { return LosesCastInBranch(value, *input->inputs[0]); };
+    if (project != nullptr && std::ranges::any_of(project->expressions, loses_cast)) {
+      input =
+          MakeRelation(*project, {PushConjuncts(input->inputs[0], std::move(moved), propagation_)}, input->location);
+    } else {
+      input = PushConjuncts(input, std::move(moved), propagation_);
+    }
+    return MakeRelation(unnest, {input}, relation_->location);
   }
 
   // Flink moves no filter through a window. Filtering directly below a stateless one saves the copies and has no other
