@@ -6,6 +6,6 @@ Found by the tester of the fixes of SQL. It is a remainder of [bug 551](bug-551-
 
 **Cause.** The rule trusted every aggregate that Lockstep's pruning left, and saw a key only in a bare column.
 
-**Fix.** Only an aggregate on which an output [provably depends](bug-481-ttl-join-columns.md) keeps the operator. A key is also any column under CASE, COALESCE, or arithmetic with 0 or 1.
+**Fix.** Only an aggregate on which an output [provably depends](bug-481-ttl-join-columns.md) keeps the operator. A key is also any column under CASE, COALESCE, or arithmetic with 0 or 1. That refused too much ([bug 747](bug-747-group-by-key-bucket-is-refused.md)).
 
 **Test.** The refused cases `group_by_primary_key_plus_zero` and `group_by_primary_key_dead_count`.

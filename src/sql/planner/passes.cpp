@@ -107,9 +107,10 @@ void AddConstantUnnestRefusals(QueryState& state) {
                     std::back_inserter(state.query.refusals));
 }
 
-void AddUnusedOverRefusals(QueryState& state) {
-  std::ranges::move(FindUnusedOverCalls(*state.input.relation, *state.relation),
-                    std::back_inserter(state.query.refusals));
+// For a rule that reads both the bound and the rewritten relation.
+template <auto kFindRefusals>
+void AddComparingRefusals(QueryState& state) {
+  std::ranges::move(kFindRefusals(*state.input.relation, *state.relation), std::back_inserter(state.query.refusals));
 }
 
 void AddStoredColumnRefusals(QueryState& state) {
@@ -202,8 +203,9 @@ constexpr auto kPasses = std::to_array<Pass>({
     {"ReduceConstants", RewriteRelation<ReduceConstants>},
     {"ChargeJobSize", [](QueryState& state) { state.charge_size(state.relation->size); }},
     {"FindFractionalRankBounds", AddRewrittenRefusals<FindFractionalRankBounds>},
-    {"FindUnusedOverCalls", AddUnusedOverRefusals},
+    {"FindUnusedOverCalls", AddComparingRefusals<FindUnusedOverCalls>},
     {"PruneColumnsBeforeReduction", PruneUnusedColumns<PruningPhase::kBeforeReduction>},
+    {"FindLookupsAboveOver", AddComparingRefusals<FindLookupsAboveOver>},
     {"FindRemovableBoundUses", AddRewrittenRefusals<FindRemovableBoundUses>},
     {"FindRemovableJoins", AddRewrittenRefusals<FindRemovableJoins>},
     {"FindRemovableAggregates", AddRewrittenRefusals<FindRemovableAggregates>},

@@ -58,6 +58,10 @@ Refusals FindRemovableJoins(const Relation& query);
 // An aggregation by a key that Flink takes for unique, although it can repeat.
 Refusals FindRemovableAggregates(const Relation& query);
 
+// A lookup among NOT NULL elements that a filtered subquery selects with an OVER aggregate or a ROW_NUMBER, if
+// `pruned_query` still has it. Flink stores the placeholder of a missing element below that operator.
+Refusals FindLookupsAboveOver(const Relation& query, const Relation& pruned_query);
+
 // A regular join with a TTL, unless Flink is certain to store the same columns. `root` is the plan of `pruned_query`.
 Refusals FindUncertainStoredColumns(const Relation& query, const Relation& pruned_query, const LogicalNode& root);
 

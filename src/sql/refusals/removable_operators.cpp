@@ -23,21 +23,55 @@ std::set<int> SelectColumnRange(const std::set<int>& columns, int begin, int end
   return selected_columns;
 }
 
-bool IsNeutralNumber(const ExpressionPtr& value) {
-  if (!IsLiteral(*value) || !value->type.IsNumeric() || value->literal.IsNull()) return false;
-  const auto number = EvaluateConstant(MakeCast(value, {TypeKind::kDouble}), {}).Get<double>();
-  return number == 0 || number == 1;
+bool IsNumber(const ExpressionPtr& value, double number) {
+  return IsLiteral(*value) && value->type.IsNumeric() && !value->literal.IsNull() &&
+         EvaluateConstant(MakeCast(value, {TypeKind::kDouble}), {}).Get<double>() == number;
 }
 
-// Adds the columns to which Flink may simplify `value`.
-void InsertPlainColumn(const ExpressionPtr& value, std::set<int>& columns) {
+// Returns the operand that `call` leaves unchanged, as in `k + 0` or `-(-k)`, or nullptr.
+ExpressionPtr FindUnchangedOperand(const Expression& call) {
+  const std::string& name = call.function_name;
+  const Expressions& operands = call.arguments;
+  if (name == "+" || name == "-" || name == "*" || name == "/") {
+    const double neutral_number = name == "+" || name == "-" ? 0 : 1;
+    if (IsNumber(operands.back(), neutral_number)) return operands.front();
+    return (name == "+" || name == "*") && IsNumber(operands.front(), neutral_number) ? operands.back() : nullptr;
+  }
+  if ((name != "NEGATE" && name != "CAST") || operands[0]->function_name != name) return nullptr;
+  const ExpressionPtr& operand = operands[0]->arguments[0];
+  const DataType& intermediate_type = operands[0]->type;
+  const bool is_widened = call.type.IsInteger() && intermediate_type.IsInteger() &&
+                          FindCommonType(call.type, intermediate_type) == intermediate_type;
+  return operand->type == call.type && (name == "NEGATE" || is_widened) ? operand : nullptr;
+}
+
+// Adds the columns to which Flink may simplify `value`, an expression over the inputs of `consumer`.
+void InsertPlainColumn(const ExpressionPtr& value, const Relation& consumer, std::set<int>& columns) {
   if (IsColumn(*value)) columns.insert(value->column_index);
-  const std::string& name = value->function_name;
-  const bool is_arithmetic = name == "+" || name == "-" || name == "*" || name == "/";
-  if (name != "CASE" && name != "COALESCE" &&
-      !(is_arithmetic && std::ranges::any_of(value->arguments, IsNeutralNumber)))
-    return;
-  for (const ExpressionPtr& operand : value->arguments) InsertPlainColumn(operand, columns);
+  if (const ExpressionPtr operand = FindUnchangedOperand(*value)) return InsertPlainColumn(operand, consumer, columns);
+  const bool is_case = value->function_name == "CASE";
+  if (!is_case && value->function_name != "COALESCE") return;
+  const Expressions& operands = value->arguments;
+  Expressions conditions;
+  std::vector<std::set<int>> branch_columns;
+  std::set<int> candidates;
+  for (size_t index = 0; index < operands.size(); ++index) {
+    if (index + 1 < operands.size())
+      conditions.push_back(is_case ? operands[index++] : MakeCall("IS NOT NULL", {operands[index]}));
+    InsertPlainColumn(operands[index], consumer, branch_columns.emplace_back());
+    candidates.insert(branch_columns.back().begin(), branch_columns.back().end());
+  }
+  // A column is ruled out if some rows provably take a branch that returns it, and others do not.
+  for (const int column : candidates) {
+    Expressions selection;
+    for (size_t branch = 0; branch < branch_columns.size(); ++branch) {
+      if (branch < conditions.size()) selection.push_back(conditions[branch]);
+      selection.push_back(MakeBigIntLiteral(branch_columns[branch].contains(column) ? 1 : 0));
+    }
+    if (conditions.empty() ||
+        DependenceProver().FindRequiredColumns({MakeCall("CASE", selection)}, DescribeInputRows(consumer)).empty())
+      columns.insert(column);
+  }
 }
 
 // Returns the columns of both inputs that the join equates with a value of the other.
@@ -45,7 +79,7 @@ std::set<int> CollectJoinKeys(const Relation& relation) {
   std::set<int> columns;
   for (const ExpressionPtr& conjunct : std::get<JoinRelation>(relation.operation).conjuncts) {
     if (conjunct->function_name != "=" && conjunct->function_name != "IS NOT DISTINCT FROM") continue;
-    for (const ExpressionPtr& operand : conjunct->arguments) InsertPlainColumn(operand, columns);
+    for (const ExpressionPtr& operand : conjunct->arguments) InsertPlainColumn(operand, relation, columns);
   }
   return columns;
 }
@@ -104,7 +138,7 @@ Uniqueness FindUniqueness(const Relation& relation, const std::set<int>& columns
   const Relation& input = *relation.inputs[0];
   if (const auto* project = std::get_if<ProjectRelation>(&operation)) {
     std::set<int> input_columns;
-    for (const int column : columns) InsertPlainColumn(project->expressions[column], input_columns);
+    for (const int column : columns) InsertPlainColumn(project->expressions[column], relation, input_columns);
     return FindUniqueness(input, input_columns);
   }
   const bool keeps_rows = std::holds_alternative<FilterRelation>(operation) ||
@@ -229,7 +263,7 @@ Refusals FindRemovableAggregates(const Relation& query) {
     const auto* aggregate = std::get_if<AggregateRelation>(&relation.operation);
     if (aggregate == nullptr || aggregate->legacy_time) return "";
     std::set<int> key_columns;
-    for (const ExpressionPtr& key : aggregate->keys) InsertPlainColumn(key, key_columns);
+    for (const ExpressionPtr& key : aggregate->keys) InsertPlainColumn(key, relation, key_columns);
     return FindUniqueness(*relation.inputs[0], key_columns).rewrite;
   };
   Refusals refusals;

@@ -36,6 +36,13 @@ bool AlwaysFindsElement(const Expression& lookup) {
   return false;
 }
 
+std::string DescribeMissingElement(const Expression& lookup) {
+  return fmt::format(
+      "the elements are NOT NULL, so Flink takes a missing one for a placeholder such as -1 or '' instead of NULL; "
+      "write CAST(collection AS {})[...]",
+      IsLiteral(lookup) ? "type" : lookup.arguments[0]->type.ToString());
+}
+
 void RefuseValue(const Expression& value) {
   const SqlLocation location = value.undeclared_null.location;
   switch (value.undeclared_null.cause) {
@@ -43,10 +50,7 @@ void RefuseValue(const Expression& value) {
       return;
     case kMissingElement:
       if (AlwaysFindsElement(value)) return;
-      throw PlanError(location,
-                      "the elements are NOT NULL, so Flink takes a missing one for a placeholder such as -1 or '' "
-                      "instead of NULL; write CAST(collection AS {})[...]",
-                      IsLiteral(value) ? "type" : value.arguments[0]->type.ToString());
+      throw PlanError(location, "{}", DescribeMissingElement(value));
     case kNullRow:
       if (IsLiteral(value)) return;
       throw PlanError(
@@ -190,6 +194,12 @@ void RefuseUndeclaredNullArguments(const Expression& call) {
 
 void RefuseStoredLookup(const ExpressionPtr& output) {
   if (const ExpressionPtr lookup = FindUncastLookup(output)) RefuseValue(*lookup);
+}
+
+std::optional<Refusal> FindStoredLookupRefusal(const ExpressionPtr& output) {
+  const ExpressionPtr lookup = FindUncastLookup(output);
+  if (lookup == nullptr || AlwaysFindsElement(*lookup)) return std::nullopt;
+  return Refusal{lookup->undeclared_null.location, DescribeMissingElement(*lookup)};
 }
 
 void RefuseUndeclaredNulls(const LogicalNode& root, const std::set<int>& cast_columns) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
+#include "common/refusal.h"
 #include "plan/logical_plan.h"
 
 // The code that Flink generates for some calls has a NOT NULL type although they can return NULL. Depending on what
@@ -30,6 +32,9 @@ void RefuseUndeclaredNullArguments(const Expression& call);
 
 // Throws PlanError if `output` is a lookup for whose missing element Flink stores a placeholder in a row.
 void RefuseStoredLookup(const ExpressionPtr& output);
+
+// Returns that error instead, for a rule that stored queries pass too.
+std::optional<Refusal> FindStoredLookupRefusal(const ExpressionPtr& output);
 
 // Throws PlanError if a query has such a call, or stores such a placeholder in a row.
 // `cast_columns` are the output columns that Flink casts for the sink, which keeps a NULL.

@@ -12,7 +12,6 @@ MARKS_BY_PREFIX = {
     "group_by_signed_zero": mark_known_bug(554),
     "half_pair_beside_row_number": mark_known_bug(715),
     "idle": mark_known_bug(85),
-    "lookup_above_over": mark_known_bug(732),
 }
 
 

@@ -1,0 +1,8 @@
+-- With nullable elements, a missing one is NULL although Flink computes the lookup below OVER.
+CREATE TABLE a (k INT, tag STRING, x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+WITH ('connector' = 'filesystem', 'path' = 'input/a', 'format' = 'json');
+CREATE TABLE results (is_equal BOOLEAN, total INT)
+WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'json');
+CREATE VIEW sums AS SELECT k, tag, SUM(x) OVER (ORDER BY ts) AS total FROM a;
+INSERT INTO results SELECT k = code, total FROM (SELECT k, total, CAST(MAP['a', 1, 'ab', 2] AS MAP<STRING, INT>)[tag] AS code FROM sums)
+WHERE k IS NOT NULL;

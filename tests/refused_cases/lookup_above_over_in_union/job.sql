@@ -1,0 +1,8 @@
+-- Flink computes the lookup below OVER in the union's input, and stores -1 for the missing element.
+CREATE TABLE a (k INT, tag STRING, x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+WITH ('connector' = 'filesystem', 'path' = 'input/a', 'format' = 'json');
+CREATE TABLE results (is_equal BOOLEAN, total INT)
+WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'json');
+CREATE VIEW sums AS SELECT k, tag, SUM(x) OVER (ORDER BY ts) AS total FROM a;
+INSERT INTO results SELECT k = code, total
+FROM (SELECT k, total, MAP['a', 1, 'ab', 2][tag] AS code FROM sums UNION ALL SELECT k, x, x FROM a) WHERE k IS NOT NULL;

@@ -1,0 +1,8 @@
+-- Flink computes the lookup below ROW_NUMBER, and stores -1 for the missing element.
+CREATE TABLE a (k INT, tag STRING, x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+WITH ('connector' = 'filesystem', 'path' = 'input/a', 'format' = 'json');
+CREATE TABLE results (is_equal BOOLEAN, total INT)
+WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'json');
+INSERT INTO results SELECT k = code, x
+FROM (SELECT k, x, MAP['a', 1, 'ab', 2][tag] AS code, ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts) AS row_num FROM a)
+WHERE row_num = 1;
