@@ -6,17 +6,36 @@ Each bug has its own file. The testers' reports, with what held and their leads,
 
 | Bugs | Found | Fixed or refused | Wholly or partly open |
 |---|---|---|---|
-| 500 to 610, in 0.4.0 | 111 | 68 | 43 |
-| 611 to 671, since | 61, with one duplicate (639) | 45 | 16 |
+| 500 to 610, in 0.4.0 | 111 | 94 | 17 |
+| 611 to 671, beside and after the first fixes | 61, with one duplicate (639) | 55 | 6 |
+| 672 to 749, beside and after the second fixes | 78 | 65 | 13 |
 
-Of the older bugs, 424, 445, 473 to 475 and 477 to 480 are fixed, and the lost results of 85. Three testers found 15 bugs in 0.4.0 itself. Seven more tested the fixes, and most of their finds were a fix's remainder or
-regression. Every tester found something, so the search is not exhausted.
+Of the older bugs, 25, 132, 155, 249, 326, 366, 370, 379, 380, 399, 403, 407, 413, 424, 445, 473 to 475 and 477 to 481 are fixed or refused, and the lost results of 85.
 
-No tester has tried the last fixes: 655, 659 to 661, 666 and 667. The fixes of 473, 514, 516 to 518, 521, 524, 529, 565 to 567, 572 and most of those of formats were only read, or not even that.
+Ten testers worked beside the first fixes, and nine beside the second. Of those nine, three found 25 bugs in the code of the first fixes. The other six tested the second fixes and found 44, of which 23 were regressions.
+Every tester found at least four bugs, so the search is not exhausted. The fixes of 650, 675 and 695 were undone, as were parts of those of 107 and 406, because their regressions were worse.
+
+No tester has tried the last fixes: the rests of 653, 702 and 714, and 682, 726, 732 to 736, 738 to 740 and 742 to 749. Those of 174, 370, 518, 529, 572, 578, 609, 659, 661, 662, 668, 670, 676, 677, 686, 690, 691 and 693 were only read,
+and no tester ran two copies of a job (24, 25), wrong clocks (664, 681, 692, 697), or the cases of 699 and 700.
+
+## Fresh seeds
+
+None of these ran on the last commit.
+
+| Check | Commit | Result |
+|---|---|---|
+| `simulate --kind timing` | `f5390dfa` | 20,000 of 20,000 pass, from seed 7100000. That kind missed the regressions 733 to 741, which a tester found in the same commit. |
+| `simulate` | `f5390dfa` | 16,000 of 16,000 pass, from seed 7200000. |
+| `simulate --kind edits` | `f5390dfa` | 4,799 of 4,800 pass, from seed 7300000. The other is bug 737. |
+| Flink fuzzer, all modes | Several | Of 7,523 jobs, Flink refused 921 and 10 differed: two through the oracle (603), three as bugs 713, 714 and 732, and three whose rows vary in Flink itself. |
+| Native fuzzer | `a4d07c52` | 1,943 jobs without a difference. |
+| The end-to-end tests, about 13 times in parts on separate machines | Three | Five tests failed now and then: four in [intermittent-test-failures.md](intermittent-test-failures.md) or bug 469, and bug 698. |
+
+The other two differences from Flink have `--idle-tables` and the seeds 1799559547090 and 1799561720133. Both look like orders that Flink leaves open, but neither is confirmed.
 
 ## The reproductions
 
-Of the 98 scripts for the lost rows, the security holes and the crashes, 87 pass on `20aa46dd`, with their default options.
+The scripts were not run together again after the second fixes. Of the 98 for the lost rows, the security holes and the crashes, 87 pass on `20aa46dd`, with their default options.
 
 | Bug | Scripts | Why they do not pass |
 |---|---|---|
@@ -26,12 +45,20 @@ Of the 98 scripts for the lost rows, the security holes and the crashes, 87 pass
 | 542 | 1 | It has the guide's earlier formula built in. |
 | 571 | 1 | Its remedies lack the new one, `sink.skip.rows`. |
 
-`simulate --kind timing` fails 211 of 300 schedules of 0.4.0. About 7,800 passed during the fixes. A run of 20,000 on `20aa46dd` was ended after 500 s, without a count, and had failed one (bug 671).
-That kind draws no wrong clocks, quotas, bounded tables or added partitions.
+`simulate --kind timing` fails 211 of 300 schedules of 0.4.0. That kind draws no wrong clocks, quotas, bounded tables or added partitions.
 
 ## Costs
 
-**The main job's CPU time and delay have not been measured again**, and nor have most of these.
+The main job shows no cost beyond the noise. It ran from Kafka to Kafka as in [performance.md](../docs/performance.md#from-kafka), with seed 640917, three times alternately on an otherwise idle machine of 32 EPYC cores. All output was checked.
+
+| Median, and range | 0.4.0 | `84e20506` | Ratio |
+|---|---|---|---|
+| CPU-s per million events | 0.984 (0.953 to 1.162) | 1.005 (0.996 to 1.086) | 1.02 |
+| Peak RSS, MB | 1,837 (1,836 to 1,855) | 1,826 (1,784 to 1,837) | 0.99 |
+| Commit delay, p99 of the worst query, s | 12.02 (11.68 to 12.28) | 11.87 (11.75 to 12.03) | 0.99 |
+| Commit delay of the hourly flush, s | 2.67 (2.34 to 3.30) | 2.98 (2.91 to 3.38) | 1.12 |
+
+These costs were measured only where they have a figure:
 
 | Area | Cost |
 |---|---|
@@ -41,22 +68,26 @@ That kind draws no wrong clocks, quotas, bounded tables or added partitions.
 | Edits | The search before a late start decodes a watermark delay of the topic on one thread: 5.9 s for 1 min at 100,000 records per second, against a live edit's 45 s. |
 | Keyed sinks | Some aggregates take one more exchange. A query that skips results or rows publishes every change. `fixed` upserts use one partition. |
 | PostgreSQL | Up to five more statements for each transaction, and a new login for sparse output. In a database with rules, a view gets one INSERT for each row: 2.7 s for 200,000 instead of 0.8 s, in one run. |
-| `verify` | It sorts a keyed sink once more, replays twice if late records and timing overrides meet, and compares no moved sink of an updating query. |
+| `verify` | It sorts a keyed sink once more, replays twice if late records and timing overrides meet, and compares no moved sink of an updating query. A lost row gives `incomplete` instead of `different` once the output topic has deleted many offsets (597), or after an edit of the event time (592). |
+| Recovery | Idleness after an outage waits one more append delay. If a TTL depends on a table's watermark and a partition is quiet, that table's other queries wait with its windows (680, 741). |
+| SQL | More queries are refused, some although their rows would be Flink's: 45 of 129 equal cases with `TWO_PHASE`, 1 of 2,000 generated jobs, and none of the 19 workloads. An upgrade stops a job with such a query until it is rewritten or has the setting. |
+| Late starts | A cutover or edit also searches up to 4 million offsets or 5 s for outliers. A live edit took 10.5 s instead of 0.3 s over that many undecodable records. |
+| Sinks | A PostgreSQL table that runs user code has one writer at a time, and a foreign source is read twice. A file sink's marker without rows takes three more requests. Kafka's fenced intent has not run on Redpanda. |
 
 ## Remainders from reading
 
-None has been reproduced, and each could change a row.
+Each could change a row. The first three were seen, and the others not reproduced.
 
-- A transaction of over an hour loses its commit time in a backlog. The scan for markers gives up at OFFSET_OUT_OF_RANGE.
-- Node clocks that are over 1 s behind make a job ignore `LogAppendTime` timestamps, also in stateful queries.
-- The checks of bugs 522 and 637 miss a changed type of a window upsert's key, and a sink that one edit removes and a later one adds again.
-- `lockstep.skip.failing-results`, if it is set during a rewrite that spans several checkpoints, skips the failing keys (bug 636).
-- A leftover `sink.skip.lost-output` could turn off the check of a new job, and swapped URLs may pass with a savepoint of 0.4.0.
-- A rolled CSV file mixed two layouts after a live edit, once. A file reader accepts an end before the listed size.
+- **Under random faults, a deduplication by event time with a TTL differed from a live job in 7 of 9 runs**, and a rolling upgrade had 156 of 200 matches. Bugs 735 and 742 may explain only part of that, and the runs were not repeated after their fixes.
+- An edit that exchanged the filters of a stateless query and a deduplication over one table lost and repeated ids, once.
+- For updating queries and deduplications, the error about a stored refused query advises a rewrite that is then refused (bug 421).
+- A broker's clock that jumps ahead by under a day expires state that much early, since the fix of bug 681.
+- Swapped URLs may pass with a savepoint of 0.4.0.
+- The testers' reports end with further leads.
 
 ## Changed tests
 
-A tester read the changed tests, except those of the last row.
+A tester read the changed tests, except where the table says otherwise.
 
 | Test | Verdict |
 |---|---|
@@ -66,4 +97,12 @@ A tester read the changed tests, except those of the last row.
 | `test_timestamp_may_be_ignored_again_after_a_restore` | Removed, since the promise check now accepts no ignored timestamp. |
 | `test_output_keeps_its_order_when_one_of_two_clocks_is_ahead` | Its seed is back in `simulation_stateless_copy`. |
 | `tools/promise_check` | Stricter, once two rules that the tester found looser were restored. |
-| Those that use `wait_until_verified`, and the last two uses of `verify_any_checkpoint` | Not yet checked by a second reader. They wait for a verdict, or accept that no row is due yet. |
+| Those that use `wait_until_verified` | As strict. |
+| The first `verify` of `finish_job` in `test_jdbc_sink_faults.py`, and the killed case of `test_updating_sinks.py` | **Weaker:** they pass without a verdict. The former still ends with a full comparison. |
+| `test_a_stopped_total_over_an_outer_interval_join_is_no_difference` | **Weaker** than the expected failure that it replaces: the verdict comes only after the resume (594). |
+| `test_planted_errors_in_a_topic_are_found`, `test_a_skipped_message_is_not_required` | **Weaker:** a loss at the start of a topic is now `cannot decide` (597). |
+| The Flink fuzzer | **Weaker:** it skips a sink whose rows vary in Flink, draws no self interval join below a regular join (97 of 600 queries), and accepts the new refusals. It also draws more forms (603). |
+| `test_jdbc_sink_faults.py` | Nearly as strict: its triggers now make the writers serial. |
+| `test_refused_client_certificate_is_loaded_again` | The same assertions, but on a new node. |
+| `test_an_idle_partition_loses_no_punctual_record` | The workload changed after its seed was chosen, so it may no longer reach bug 671. |
+| `run_until_event`, the CSV test of skip numberings, the tests of 469 and 695, `test_directory_diff.py` | No second reader yet. |
