@@ -5,6 +5,11 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <thread>
+
+#include "connectors/kafka/client/broker_connection.h"
+#include "connectors/source.h"
+
 namespace lockstep {
 namespace {
 
@@ -21,6 +26,31 @@ TEST(BrokerSessionDeathTest, IsUsableOnlyInTheProcessThatConnected) {
   EXPECT_EXIT(::_exit(session.IsUsable() ? 1 : 0), testing::ExitedWithCode(0), "");
   EXPECT_TRUE(session.IsUsable());
   ::close(listener);
+}
+
+TEST(ConnectionPoolTest, SharesOutagesOnlyAmongCoexistingClientsWithEqualOptions) {
+  const BrokerAddress address{"127.0.0.1", 1};  // No call is made.
+  const KafkaClientOptions options{.bootstrap_servers = {address}};
+  const KafkaClientOptions tls_options{.bootstrap_servers = {address}, .uses_tls = true};
+  const auto record_call = [&](ConnectionContext& context, bool has_response) {
+    context.RecordCallStart(address);
+    context.RecordCallEnd(address, has_response);
+  };
+  const auto finds_outage = [&](const KafkaClientOptions& client_options) {
+    ConnectionContext context(client_options);
+    record_call(context, /*has_response=*/true);
+    return context.outages().FindLastOutage(address, 0).has_value();
+  };
+  {
+    ConnectionContext failing_context(tls_options);
+    record_call(failing_context, /*has_response=*/false);
+    record_call(failing_context, /*has_response=*/false);
+    std::this_thread::sleep_for(kMinOutageDuration);
+    record_call(failing_context, /*has_response=*/false);
+    EXPECT_FALSE(finds_outage(options));
+    EXPECT_TRUE(finds_outage(tls_options));
+  }
+  EXPECT_FALSE(finds_outage(tls_options));
 }
 
 }  // namespace

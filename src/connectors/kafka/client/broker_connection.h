@@ -58,7 +58,7 @@ class ConnectionContext final : public ServerMonitor {
   const std::shared_ptr<ConnectionPool> pool_ = ConnectionPool::FindOrCreate(options_);
   mutable std::mutex mutex_;
   std::map<BrokerAddress, BrokerActivity> activities_;
-  BrokerOutages& outages_ = BrokerOutages::GetProcessInstance();
+  BrokerOutages& outages_ = pool_->outages();
   std::shared_ptr<SSL_CTX> tls_context_;
   OAuthTokenCache token_cache_;
   std::unique_ptr<MetadataResolver> metadata_resolver_;  // Last, because its threads use the other members.

@@ -15,11 +15,6 @@ constexpr int kMinFailureCount = 3;
 
 }  // namespace
 
-BrokerOutages& BrokerOutages::GetProcessInstance() {
-  static auto* const outages = new BrokerOutages;  // Clients' threads can outlive the static objects.
-  return *outages;
-}
-
 void BrokerOutages::RecordFailure(const BrokerAddress& address, TimePoint start_time) {
   const std::scoped_lock lock(mutex_);
   History& history = histories_[address];

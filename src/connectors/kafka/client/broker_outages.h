@@ -21,10 +21,6 @@ class BrokerOutages {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  // All clients share it, because a long outage is seen by the leader's listings, and ends before an attempt compiles
-  // the plan whose reader needs it.
-  static BrokerOutages& GetProcessInstance();
-
   // Calls have been running since `start_time`.
   void RecordFailure(const BrokerAddress& address, TimePoint start_time);
   void RecordResponse(const BrokerAddress& address);

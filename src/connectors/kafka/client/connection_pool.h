@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "connectors/kafka/client/broker_outages.h"
 #include "connectors/kafka/client/broker_socket.h"
 #include "connectors/kafka/client/client_options.h"
 
@@ -44,6 +45,10 @@ class ConnectionPool {
   // While the result exists, the pool keeps one more idle session with each broker.
   std::shared_ptr<const void> RegisterClient() const { return client_token_; }
 
+  // Shared, because the leader's listings can see an outage that ends before an attempt compiles its own plan. Calls
+  // with other options, which may be wrong, are no evidence, and nor are those of a time before the pool's clients.
+  BrokerOutages& outages() { return outages_; }
+
   // Returns nullptr if there is no usable one.
   std::unique_ptr<BrokerSession> TakeSession(const BrokerAddress& address);
   // `session` must have no request in flight.
@@ -59,6 +64,7 @@ class ConnectionPool {
  private:
   const KafkaClientOptions options_;
   const std::shared_ptr<const void> client_token_ = std::make_shared<char>();
+  BrokerOutages outages_;
 
   std::mutex mutex_;  // Guards the members below.
   int running_lookup_count_ = 0;
