@@ -17,7 +17,7 @@ constexpr Duration kMinIdleDuration = milliseconds(3000);
 constexpr Duration kMaxIdleEpochInterval = milliseconds(1000);
 constexpr Duration kEpochIntervalPerPeer = milliseconds(20);
 
-// `is_stuck` means that the cut has not moved although rows of its watermark wait (EpochReport::kHasRowsAtCut).
+// `is_stuck` means that the cut has not moved although rows of its watermark wait in a full buffer.
 int64_t ResolveTie(int64_t watermark, const PipelineReport& report, bool is_stuck) {
   // At the same watermark, an idle partition precedes the rows of an active one with a higher index. That one is not
   // read while its rows wait in a full buffer, so neither would ever move (journal/kafka-consumption.md).
@@ -27,8 +27,9 @@ int64_t ResolveTie(int64_t watermark, const PipelineReport& report, bool is_stuc
 
 int64_t ChooseIdleWatermark(const PipelineReport& report, bool is_stuck) {
   // If every unfinished partition is idle, they follow the one that is furthest ahead, as in Flink.
-  const bool is_all_idle = report.min_active_watermark == kMaxWatermark;
-  return ResolveTie(is_all_idle ? report.max_idle_watermark : report.min_active_watermark, report, is_stuck);
+  // Resolving their tie would make a later record of that watermark late (journal/bug-695-idle-partitions-tie.md).
+  if (report.min_active_watermark == kMaxWatermark) return report.max_idle_watermark;
+  return ResolveTie(report.min_active_watermark, report, is_stuck);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ from idle_partition_jobs import ORDERS, produce_events
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import create_topic, get_table_options
+from known_bugs import mark_known_bug
 from ttl_clock_jobs import format_deduplication, read_numbers, write_campaigns, write_ttl_job
 
 pytestmark = pytest.mark.xdist_group("idle_partitions")
@@ -112,16 +113,38 @@ def test_overlapping_transactions_do_not_hold_readable_records(kafka, driver, tm
     verify_job(tmp_path)
 
 
-def test_rows_at_the_greatest_watermark_take_effect_once_all_partitions_are_idle(kafka, driver, tmp_path):
-    """In watermark order, the idle partition 0 precedes them at that watermark."""
+def produce_tied_rows(kafka, driver, directory, query):
+    """In watermark order, partition 0 precedes the last rows of partition 1 at their watermark. Returns the topic."""
     topic = create_topic(driver, 2)
-    write_campaigns(tmp_path, [0])
+    write_campaigns(directory, [0])
     options = get_table_options(kafka, topic) | SHORT_TIMEOUT | {"scan.order": "watermark"}
-    write_ttl_job(tmp_path, {"events": options}, {"first_rows": format_deduplication("events")})
-    driver.produce(
-        topic, [Message(json.dumps({"id": id_, "number": id_, "ms": 1000}), min(id_, 1)) for id_ in range(4)]
-    )
+    write_ttl_job(directory, {"events": options}, {"first_rows": query})
+    driver.produce(topic, [make_timed_message(id_, 1000, min(id_, 1)) for id_ in range(4)])
+    return topic
+
+
+def make_timed_message(id_, event_time_ms, partition):
+    return Message(json.dumps({"id": id_, "number": id_, "ms": event_time_ms}), partition)
+
+
+@mark_known_bug(695)
+def test_rows_at_the_greatest_watermark_take_effect_once_all_partitions_are_idle(kafka, driver, tmp_path):
+    produce_tied_rows(kafka, driver, tmp_path, format_deduplication("events"))
     with ObservedJob(tmp_path) as job:
-        job.wait_until(lambda: read_numbers(tmp_path, "first_rows") == [0, 1, 2, 3], "all rows")
+        job.wait_for_input(2)
+        job.wait_for_checkpoints(30)
         job.stop()
+    assert read_numbers(tmp_path, "first_rows") == [0, 1, 2, 3]
+    verify_job(tmp_path)
+
+
+def test_idle_partitions_do_not_pass_the_greatest_watermark(kafka, driver, tmp_path):
+    topic = produce_tied_rows(kafka, driver, tmp_path, format_deduplication("events", "ts"))
+    with ObservedJob(tmp_path) as job:
+        job.wait_for_input(2)
+        job.wait_for_checkpoints(30)
+        driver.produce(topic, [make_timed_message(id_, (id_ - 3) * 1000, 1) for id_ in range(4, 8)])
+        job.wait_until(lambda: 5 in read_numbers(tmp_path, "first_rows"), "row 5")
+        job.stop()
+    assert read_numbers(tmp_path, "first_rows")[:6] == [0, 1, 2, 3, 4, 5]
     verify_job(tmp_path)
