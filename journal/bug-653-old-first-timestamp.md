@@ -13,7 +13,7 @@ The TTL clock starts at the first timestamp, so the second record advances it by
 ## Fix
 
 While a table with a TTL has no clock, node 0 notes when all its partitions were last confirmed to be empty (`PipelinePlan::empty_time_ms`). A producer's timestamp that is older than this by more than
-the retry timeout is raised to it, with an ordinary `raise_clock`. The time is the earliest of the middle clocks and the store's.
+the retry timeout is raised to it, with an ordinary `raise_clock`. The time is the earliest of the middle clocks and the store's, and of [other topics' clocks](bug-740-empty-topic-expires-another-table.md). Checkpoints store it.
 
 | Option, on paper | Why not |
 |---|---|
@@ -28,4 +28,4 @@ which is [bug 34](bug-034-late-readable-records.md).
 
 ## Test
 
-`test_old_first_timestamp.py`. Checkpoints do not store the time yet, so its test with a stop before the first record is expected to fail.
+`test_old_first_timestamp.py`. One of its tests stops the job before the first record.

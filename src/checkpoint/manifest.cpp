@@ -29,6 +29,7 @@ AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
   progress.table->legacy_clock = LegacyClock{table.legacy_clock().end_step(), table.legacy_clock().max_time_ms()};
   if (!table.has_legacy_clock()) progress.table->legacy_clock.reset();
   progress.table->has_legacy_passes = table.has_legacy_passes() || !table.has_legacy_clock();
+  if (table.empty_time_ms() != 0) progress.table->empty_time_ms = table.empty_time_ms();
   for (const auto& followed : table.followed_watermarks()) {
     if (followed.operator_hash() != 0) {
       progress.table->operator_floors.emplace(followed.operator_hash(), followed.watermark());
@@ -68,6 +69,7 @@ void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress&
     table.mutable_legacy_clock()->set_max_time_ms(clock->max_time_ms);
   }
   table.set_has_legacy_passes(progress.table->has_legacy_passes);
+  table.set_empty_time_ms(std::max<int64_t>(progress.table->empty_time_ms, 0));
   for (const auto& [operator_hash, watermark] : progress.table->operator_floors) {
     auto& followed = *table.add_followed_watermarks();
     followed.set_operator_hash(operator_hash);

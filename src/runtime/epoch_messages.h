@@ -97,7 +97,7 @@ struct PipelineReport {
   // reached every node after node 0 had sent it, so the value holds there too, however long the report waits.
   Duration caught_up_age = Duration::min();
   int64_t delayed_step = kMinWatermark;  // Set on node 0, by StepMerger::AlignCuts.
-  int64_t empty_time_ms = kMinClock;     // Set on node 0, by StepMerger::SetEmptyTimes.
+  int64_t empty_time_ms = kMinClock;     // Set on node 0, by StepMerger::SetEmptyTimes and StopAtFirstStep.
 
   // For timestamp order.
   bool has_buffered_rows = false;
@@ -114,7 +114,7 @@ struct EpochReport {
     kIsUnfinished = 16,  // Some result is still to come.
     kHasLocalRows = 32,  // A pipeline without cuts has a backlog.
     kHasIdlePartition = 64,
-    kHasRowsAtCut = 128,      // An idle partition or a full buffer has rows with the last cut's watermark.
+    kHasRowsAtCut = 128,      // A full buffer has rows of an active partition with the last cut's watermark.
     kIsFiringBoundary = 256,  // See BoundaryTracker::IsFiring.
   };
 
@@ -137,7 +137,7 @@ struct PipelinePlan {
   std::vector<StepSummary> steps;          // From the previous cut's step up to that of `cut`.
   TableClocks clocks;
   int64_t delayed_step = kMinWatermark;  // What follows `cut` is merged with other tables at this step or later.
-  // If the table has a TTL and no clock yet: the wall time at which all its partitions had no unread record.
+  // For a table with a TTL: a time at which it was confirmed to have no record yet, or else that of its first step.
   int64_t empty_time_ms = kMinClock;
   ProposedWatermark proposed;
   std::vector<TableWatermarks> tables;

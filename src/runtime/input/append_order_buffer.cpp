@@ -24,6 +24,8 @@ int64_t GetMaxValidTimestamp(const DecodedChunk& chunk) {
   return chunk.arrival.wall_time_ms + GetMaxTimestampLeadMs(chunk.has_producer_timestamps);
 }
 
+bool HasTimestamp(int64_t clock) { return clock >= kMinClock / 2; }
+
 int64_t GetWatermarkLimit(const WatermarkOverride& change) {
   return change.watermark == kMinWatermark ? kMaxWatermark : change.watermark;
 }
@@ -68,6 +70,7 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
 void AppendOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) {
   LOCKSTEP_CHECK(input_state_ == InputState::kOpen, "partition id {} has a chunk after its end", partition_id_);
   is_caught_up_ = false;
+  if (!chunk->offsets.empty() && !chunk->arrival.is_backlog) last_live_record_time_ = chunk->arrival.time;
   pending_chunks_.push_back({std::move(chunk), first_row});
   AssignOrderKeys(/*awaits_successors=*/true);
 }
@@ -361,11 +364,24 @@ bool AppendOrderBuffer::RaiseClockPast(int64_t clock) {
   return true;
 }
 
-// Idleness starts at the open step, so a backlog or a wait for retries must not let later steps end before it.
-int64_t AppendOrderBuffer::GetIdleDeadline(bool is_silent) const {
+// Returns when a silence from `clock` on exceeds the idle timeout. That before the first record starts with the table.
+std::optional<int64_t> AppendOrderBuffer::FindIdleTime(int64_t clock) const {
   const int64_t timeout_ms = table_.watermark_options.idle_timeout_ms;
-  if (!table_.derives_idleness || timeout_ms == 0 || (is_silent && IsIdleAfterChanges())) return kMaxClock;
-  return clock_.time + std::min(timeout_ms, kMaxClock - clock_.time);
+  if (timeout_ms == 0) return kMaxClock;
+  const int64_t start_time_ms = HasTimestamp(clock) ? clock : table_.empty_time_ms;
+  if (start_time_ms == kMinClock) return std::nullopt;
+  return start_time_ms + std::min(timeout_ms, kMaxClock - start_time_ms);
+}
+
+// Idleness starts at the open step, so a backlog or a wait for retries must not let later steps end before it.
+int64_t AppendOrderBuffer::GetIdleDeadline(bool is_silent, Duration now) const {
+  if (!table_.derives_idleness || (is_silent && IsIdleAfterChanges())) return kMaxClock;
+  // A partition that keeps receiving records never becomes idle, and wrong timestamps leave its clock far behind.
+  if (last_live_record_time_ &&
+      (now - *last_live_record_time_) / std::chrono::milliseconds(1) < table_.watermark_options.idle_timeout_ms) {
+    return kMaxClock;
+  }
+  return FindIdleTime(clock_.time).value_or(clock_.time);
 }
 
 bool AppendOrderBuffer::IsIdleAfterChanges() const {
@@ -374,21 +390,28 @@ bool AppendOrderBuffer::IsIdleAfterChanges() const {
 
 // Makes the partition idle in each gap between buffered rows in which a job that never lags would have.
 void AppendOrderBuffer::DeriveIdleness() {
-  const int64_t timeout_ms = std::min(table_.watermark_options.idle_timeout_ms, kMaxClock);
   int64_t previous_clock = state_.append->clock.time;
   int64_t previous_watermark = state_.watermark;
+  underived_gap_start_ = kLastOrderKey;
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];
-    if (run.HasRows() && run.step > derived_step_) {
+    if (run.HasRows() && !HasTimestamp(run.clock.time)) {
+      is_idle_before_first_row_ = false;
+    } else if (run.HasRows() && run.step > derived_step_) {
+      int64_t first_step = table_.GetFirstStep(kMinClock);
+      if (!is_idle_before_first_row_) {
+        const std::optional<int64_t> idle_time = FindIdleTime(previous_clock);
+        if (!idle_time) return;  // No cut passes the table's first step before that is known.
+        first_step = table_.GetFirstStep(*idle_time);
+      }
       const bool is_last_step = run.step == after_last_row_.rank && pending_chunks_.empty();
-      if (is_last_step && !is_caught_up_) return;  // Further rows of that step may be unread.
+      if (is_last_step && !is_caught_up_ && input_state_ == InputState::kOpen) {  // Further rows of it may be unread.
+        if (first_step < run.step) underived_gap_start_ = std::max(table_.last_cut, OrderKey{first_step});
+        return;
+      }
       derived_step_ = run.step;
-      const bool is_first_idle_row = std::exchange(is_idle_before_first_row_, false);
-      if (is_first_idle_row || (timeout_ms != 0 && previous_clock > kMinClock))
-        DeriveIdlePeriod(
-            index,
-            table_.GetFirstStep(is_first_idle_row ? kMinClock : std::min(previous_clock + timeout_ms, kMaxClock)),
-            previous_watermark);
+      is_idle_before_first_row_ = false;
+      DeriveIdlePeriod(index, first_step, previous_watermark);
     }
     previous_clock = run.clock.time;
     previous_watermark = run.watermark;

@@ -44,10 +44,13 @@ class AppendOrderBuffer final : public PartitionBuffer {
 
   // Returns the clock past which steps must wait for this quiet partition to become idle, or else kMaxClock. Unless
   // `is_silent`, an idle partition may be about to become active.
-  int64_t GetIdleDeadline(bool is_silent) const;
+  int64_t GetIdleDeadline(bool is_silent, Duration now) const;
 
   // Makes the transition to active, idle or ended that is due. No report may be outstanding.
   bool UpdateActivity(PartitionActivity activity, Duration now);
+
+  // After UpdateActivity: a cut above this key would end steps of a gap whose idleness needs the next read.
+  const OrderKey& underived_gap_start() const { return underived_gap_start_; }
 
   // The state at the table's last cut.
   PartitionStep GetInitialStep() const;
@@ -115,6 +118,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
   size_t FindEnd(const Run& run, const OrderKey& cut) const;
   bool IsEmpty() const;
   bool IsIdleAfterChanges() const;
+  std::optional<int64_t> FindIdleTime(int64_t clock) const;
   void DeriveIdleness();
   void DeriveIdlePeriod(size_t run_index, int64_t first_step, int64_t previous_watermark);
   void ScheduleChange(WatermarkOverride::Kind kind, int64_t step, int64_t watermark = kMinWatermark);
@@ -145,6 +149,9 @@ class AppendOrderBuffer final : public PartitionBuffer {
   int64_t derived_step_ = kMinWatermark;     // DeriveIdleness has handled the gaps before the rows up to this step.
   bool is_idle_before_first_row_;            // Of this attempt.
   bool is_caught_up_ = false;                // After the last chunk.
+  // The arrival of the last record that was not part of a backlog.
+  std::optional<Duration> last_live_record_time_;
+  OrderKey underived_gap_start_ = kLastOrderKey;
 };
 
 }  // namespace lockstep

@@ -315,9 +315,12 @@ bool PartitionInput::RaiseClock() {
       table_.clocks.latest > kMinClock) {
     clock = std::max(clock, table_.clocks.latest - table_.watermark_options.tick_interval_ms);
   }
-  // An open transaction or a rejected write prevents idleness, so the steps would wait for good.
-  if (!WasAtOpenTransaction() && !idleness_timer_.IsUnwritable())
-    clock = std::min(clock, append_buffer_->GetIdleDeadline(WasIdleAtLastRead()));
+  // An open transaction or a rejected write holds the watermark in a live job too, so it starts no wait for idleness.
+  // It must not end one, or the steps that have waited would end before the partition's gap is idle.
+  const int64_t deadline = append_buffer_->GetIdleDeadline(WasIdleAtLastRead(), scheduler_.GetTime());
+  awaits_idleness_ =
+      deadline != kMaxClock && (awaits_idleness_ || (!WasAtOpenTransaction() && !idleness_timer_.IsUnwritable()));
+  if (awaits_idleness_) clock = std::min(clock, deadline);
   // A bounded partition that has just had data may have ended with it.
   const bool awaits_records = !table_.is_bounded || last_status_ == ReadStatus::kCaughtUp;
   return clock != TableClocks::kNoClock && awaits_records && append_buffer_->RaiseClockPast(clock);

@@ -330,8 +330,10 @@ void PipelineInput::ReportSteps(PipelineReport& report, Duration plan_time) {
   const Duration now = scheduler_.GetTime();
   std::vector<const AppendOrderBuffer*> buffers;
   buffers.reserve(entries_.size());
+  const bool can_read_more = tables_.front().derives_idleness && !IsBufferFull();
   for (const Entry& entry : entries_) {
     buffers.push_back(&entry.input->append_buffer());
+    if (can_read_more) report.max_cut = std::min(report.max_cut, buffers.back()->underived_gap_start());
     report.caught_up_age = std::max(report.caught_up_age, entry.input->GetCaughtUpAge(plan_time));
   }
   report.steps = SummarizeSteps(buffers, last_cut_.rank, report.max_cut.rank);
@@ -365,10 +367,9 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
         table.effective = std::min(table.effective, entry.frontier.rank);
         table.proposed = std::min(table.proposed, entry.input->GetProposedWatermark());
       }
+      if (entry.row_count != 0 && entry.head.rank == last_cut_.rank && IsBufferFull())
+        report.flags |= EpochReport::kHasRowsAtCut;
     }
-    if (entry.row_count != 0 && entry.head.rank == last_cut_.rank &&
-        (entry.input->WasIdleAtLastRead() || IsBufferFull()))
-      report.flags |= EpochReport::kHasRowsAtCut;
   }
 }
 

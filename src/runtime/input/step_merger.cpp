@@ -92,7 +92,10 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   tick_interval_ms_ = source.GetWatermarkOptions().tick_interval_ms;
   Table& table = tables_[table_index] = {table_index, step.pipeline_index, source_index};
-  table.has_ttl = FindTtlDependence(graph.plan().logical_plan, table_index) != TtlDependence::kNone;
+  table.moves_ttl_clock = source.GetWatermarkOptions().order != ScanOrder::kInherited &&
+                          FindTtlDependence(graph.plan().logical_plan, table_index) != TtlDependence::kNone;
+  table.needs_first_step = !replayed_overrides && source.GetWatermarkOptions().idle_timeout_ms != 0 &&
+                           FindTtlDependence(graph.plan().logical_plan, table_index) == TtlDependence::kWatermark;
   pass_tracker_.AddTable(graph.plan(), step.pipeline_index, source);
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   table.progress.legacy_clock = ChooseLegacyClock(restored_partitions, replayed_overrides, table_index);
@@ -130,6 +133,8 @@ void StepMerger::AlignCuts(EpochReport& report, Duration plan_time, Duration now
   for (const auto& [table_index, table] : tables_) {
     OrderKey& cut = report.pipelines[table.pipeline_index].max_cut;
     if (!table.replayed_passes.empty()) cut = std::min(cut, GetFirstKey(table.replayed_passes.front()));
+    if (table.needs_first_step && table.progress.empty_time_ms == kMinClock)
+      StopAtFirstStep(report.pipelines[table.pipeline_index]);
     cut = std::max(cut, table.progress.cut);
     least_key = std::min(least_key, {std::max(cut.rank, table.progress.delayed_step), cut.rank,
                                      cut == MakeCutAfter(cut.rank), table_index});
@@ -151,17 +156,39 @@ void StepMerger::AlignCuts(EpochReport& report, Duration plan_time, Duration now
   }
 }
 
-void StepMerger::SetEmptyTimes(EpochReport& report, Duration plan_age, const StoreTimeGetter& get_store_time) const {
-  for (const auto& [table_index, table] : tables_) {
-    PipelineReport& pipeline = report.pipelines[table.pipeline_index];
-    const bool is_confirmed = pipeline.caught_up_age != Duration::min() && pipeline.caught_up_age != Duration::max();
-    if (!table.has_ttl || !is_confirmed || pipeline.clocks.latest >= kMinClock / 2) continue;
-    // The time can advance the TTL clock of other tables' state, so the earliest clock decides.
-    int64_t wall_time_ms = report.ComputeMedianWallTimeMs() - report.ComputeMedianSpreadMs();
-    if (const std::optional<StoreTime> store_time = get_store_time())
-      wall_time_ms = std::min(wall_time_ms, store_time->max_ms);
-    pipeline.empty_time_ms = wall_time_ms - (plan_age + pipeline.caught_up_age) / std::chrono::milliseconds(1);
+// A partition's silence before its first record counts from the table's first step, so every node must learn that step
+// before later ones end.
+void StepMerger::StopAtFirstStep(PipelineReport& pipeline) const {
+  for (const StepSummary& summary : pipeline.steps) {
+    if (summary.step > pipeline.max_cut.rank) return;
+    if (!summary.has_rows || GetTick(summary.step) < kMinClock / 2 / tick_interval_ms_) continue;
+    pipeline.empty_time_ms = GetTick(summary.step) * tick_interval_ms_;
+    pipeline.max_cut = {summary.step};
+    return;
   }
+}
+
+// The time can advance the TTL clock of other tables' state, so it is ahead of none of theirs, nor of any wall clock.
+void StepMerger::SetEmptyTimes(EpochReport& report, Duration plan_age, const StoreTimeGetter& get_store_time) const {
+  std::vector<PipelineReport*> empty_pipelines;
+  Duration caught_up_age = Duration::min();
+  int64_t min_clock = kMaxClock;
+  for (const auto& [table_index, table] : tables_) {
+    if (!table.moves_ttl_clock) continue;
+    PipelineReport& pipeline = report.pipelines[table.pipeline_index];
+    if (pipeline.clocks.latest >= kMinClock / 2) {
+      min_clock = std::min(min_clock, pipeline.clocks.latest);
+    } else if (pipeline.caught_up_age != Duration::min()) {
+      caught_up_age = std::max(caught_up_age, pipeline.caught_up_age);
+      empty_pipelines.push_back(&pipeline);
+    }
+  }
+  if (empty_pipelines.empty() || caught_up_age == Duration::max()) return;
+  int64_t wall_time_ms = report.ComputeMedianWallTimeMs() - report.ComputeMedianSpreadMs();
+  if (const std::optional<StoreTime> store_time = get_store_time())
+    wall_time_ms = std::min(wall_time_ms, store_time->max_ms);
+  wall_time_ms -= (plan_age + caught_up_age) / std::chrono::milliseconds(1);
+  for (PipelineReport* pipeline : empty_pipelines) pipeline->empty_time_ms = std::min(wall_time_ms, min_clock);
 }
 
 void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epochs, std::vector<int64_t>& watermarks) {

@@ -41,7 +41,8 @@ class StepMerger {
     int source_index = 0;  // Of the SourceStep that reads it.
     TableProgress progress;
     TableClockRule clock_rule;
-    bool has_ttl = false;
+    bool moves_ttl_clock = false;   // It has append timestamps, and is below an operator with a TTL.
+    bool needs_first_step = false;  // See StopAtFirstStep.
     std::deque<WatermarkOverride> replayed_passes;
     int64_t propagation_step = kMaxWatermark;  // See WatermarkOverride::Kind::kPropagateIdleness.
     int64_t following_step = kMaxWatermark;    // See WatermarkOverride::Kind::kFollowIdleTables.
@@ -62,6 +63,7 @@ class StepMerger {
   };
 
   void AddSource(const DataflowGraph& graph, int source_index, const std::vector<PartitionState>& restored_partitions);
+  void StopAtFirstStep(PipelineReport& pipeline) const;
   void MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& epochs);
   void LabelSlices(const Table& table, std::span<const StepSummary> steps, std::span<const int64_t> step_numbers,
                    std::map<int, TableEpoch>& epochs) const;

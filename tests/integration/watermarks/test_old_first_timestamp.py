@@ -7,7 +7,6 @@ import pytest
 from event_jobs import ObservedJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options
-from known_bugs import mark_known_bug
 from ttl_clock_jobs import COLUMNS, JOIN, MINUTE_MS, read_numbers, run_until_input, write_campaigns, write_ttl_job
 
 
@@ -29,7 +28,6 @@ def test_an_old_timestamp_expires_no_row_of_a_file(ages_minutes, kafka, driver, 
     assert read_numbers(tmp_path, "joined") == [0, 1, 2]
 
 
-@mark_known_bug(653)
 def test_a_resumed_job_remembers_that_the_topic_was_empty(kafka, driver, tmp_path):
     topic = create_topic(driver)
     write_campaigns(tmp_path, [0])
@@ -43,3 +41,22 @@ def test_a_resumed_job_remembers_that_the_topic_was_empty(kafka, driver, tmp_pat
         driver.produce(topic, [Message(json.dumps({"id": 0, "number": number, "ms": 0}), timestamp=timestamp)])
     run_until_input(tmp_path, 3)
     assert read_numbers(tmp_path, "joined") == [0, 1]
+
+
+def test_the_first_record_of_an_empty_topic_expires_no_row_of_another_topic(kafka, driver, tmp_path):
+    """The timestamps of both topics are two TTLs old."""
+    topics = {name: create_topic(driver) for name in ("events", "budgets")}
+    write_campaigns(tmp_path, [0])
+    tables = {name: get_table_options(kafka, topic) for name, topic in topics.items()}
+    write_ttl_job(tmp_path, tables, {"joined": "SELECT e.number FROM events e JOIN budgets b ON e.id = b.id"})
+    timestamp = round(time.time() * 1000) - 120 * MINUTE_MS
+    message = Message(json.dumps({"id": 0, "number": 0, "ms": 0}), timestamp=timestamp)
+    driver.produce(topics["budgets"], [message])
+    with ObservedJob(tmp_path) as job:
+        job.wait_for_input(1)
+        job.wait_for_checkpoints(2)
+        driver.produce(topics["events"], [message])
+        job.wait_for_input(2)
+        job.wait_for_checkpoints(2)
+        job.stop()
+    assert read_numbers(tmp_path, "joined") == [0]
