@@ -37,6 +37,9 @@ Each gap takes two more overrides, and stragglers in that of a backlog are late,
 A table that is wholly quiet in a backlog still holds the watermark of a union or join. To pass it, the limit would have to apply to the watermarks that it follows and to the operators that skip it, in both engines and the oracle.
 That was not attempted.
 
+A random comparison also still shows differences in a deduplication by event time with a TTL of 4 s and an idle timeout of 3 s. After the fixes of bugs [735](bug-735-transaction-ends-the-wait.md) and
+[742](bug-742-gap-before-the-first-record.md), 3 of 5 jobs under faults lacked 34 of the live job's 501 rows and had 7 others, in one run. The other 22 queries were equal. The cause is not traced.
+
 ## Tests
 
 `test_backlog_idleness.py`, of which `test_a_gap_in_a_whole_table_holds_no_result` is expected to fail, and the case `append_order_idle_limit` from Flink.
