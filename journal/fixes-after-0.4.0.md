@@ -8,7 +8,7 @@ Each bug has its own file. The testers' reports, with what held and their leads,
 |---|---|---|---|
 | 500 to 610, in 0.4.0 | 111 | 94 | 17 |
 | 611 to 671, beside and after the first fixes | 61, with one duplicate (639) | 55 | 6 |
-| 672 to 749, beside and after the second fixes | 78 | 65 | 13 |
+| 672 to 750, beside and after the second fixes | 79 | 65 | 14 |
 
 Of the older bugs, 25, 132, 155, 249, 326, 366, 370, 379, 380, 399, 403, 407, 413, 424, 445, 473 to 475 and 477 to 481 are fixed or refused, and the lost results of 85.
 
@@ -78,7 +78,7 @@ These costs were measured only where they have a figure:
 
 Each could change a row. The first three were seen, and the others not reproduced.
 
-- **Under random faults, a deduplication by event time with a TTL differed from a live job in 7 of 9 runs**, and a rolling upgrade had 156 of 200 matches. Bugs 735 and 742 may explain only part of that, and the runs were not repeated after their fixes.
+- A rolling upgrade with transactions had 156 of 200 matches. Its timing fits bug 735, but it was not repeated after that fix.
 - An edit that exchanged the filters of a stateless query and a deduplication over one table lost and repeated ids, once.
 - For updating queries and deduplications, the error about a stored refused query advises a rewrite that is then refused (bug 421).
 - A broker's clock that jumps ahead by under a day expires state that much early, since the fix of bug 681.
