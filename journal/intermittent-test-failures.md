@@ -55,7 +55,7 @@ A tester noted that it would then miss a node that keeps the old certificate acr
 ## Ports in the ephemeral range
 
 The test servers took ports up to 32,000, which is below Linux's default range for client sockets. On a machine whose range began at 16,384, a server failed to start in 5 of 11 runs
-of a part of the suite. `find_free_port` now reads the range.
+of a part of the suite. `find_free_port` now reads the range. It also avoids 13,333, on which MinIO once refused to start.
 
 ## A bounded job that finished before its stop
 

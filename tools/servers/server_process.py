@@ -14,6 +14,7 @@ from pathlib import Path
 
 TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent
 LOOPBACK_HOST = "127.0.0.1"
+MIN_SERVER_PORT = 13334  # MinIO refuses 13333, the port of its disabled console.
 _assigned_ports: set[int] = set()
 
 
@@ -33,7 +34,7 @@ def find_free_port() -> int:
     """Returns a port below the ephemeral range, so that no client socket takes it while its server restarts."""
     first_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        port = random.SystemRandom().randrange(12000, first_ephemeral_port)
+        port = random.SystemRandom().randrange(MIN_SERVER_PORT, first_ephemeral_port)
         with socket.socket() as probe:
             try:
                 fcntl.lockf(open_port_lock_file(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
