@@ -10,7 +10,9 @@ A live job joined a file with an empty `CreateTime` topic under a TTL of 1 h. Th
 
 The TTL clock starts at the first timestamp, so the second record advances it by 2 h. Nothing raises the first record, because its table has no clock yet.
 
-## Fix
+## Failed fix
+
+**It is undone, and the bug is open.** The raise caused bugs 740 and [751](bug-751-lagging-timestamps-stop-the-ttl-clock.md), which ordinary jobs meet. The empty time remains for bug 742.
 
 While a table with a TTL has no clock, node 0 notes when all its partitions were last confirmed to be empty (`PipelinePlan::empty_time_ms`). A producer's timestamp that is older than this by more than
 the retry timeout is raised to it, with an ordinary `raise_clock`. The time is the earliest of the middle clocks and the store's, and of [other topics' clocks](bug-740-empty-topic-expires-another-table.md). Checkpoints store it.
@@ -28,4 +30,4 @@ which is [bug 34](bug-034-late-readable-records.md).
 
 ## Test
 
-`test_old_first_timestamp.py`. One of its tests stops the job before the first record.
+`test_old_first_timestamp.py`. Two of its cases are expected failures, one of which stops the job before the first record.

@@ -12,3 +12,5 @@ Both topics had timestamps that were two TTLs old, and one was empty at the star
 **Cost.** A topic with old timestamps limits the raise for all queries that advance with it, also for one that joins only the empty topic and a file.
 
 **Test.** `test_the_first_record_of_an_empty_topic_expires_no_row_of_another_topic`.
+
+The raise itself was later removed, for [bug 751](bug-751-lagging-timestamps-stop-the-ttl-clock.md).

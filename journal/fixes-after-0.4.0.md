@@ -7,15 +7,15 @@ Each bug has its own file. The testers' reports, with what held and their leads,
 | Bugs | Found | Fixed or refused | Wholly or partly open |
 |---|---|---|---|
 | 500 to 610, in 0.4.0 | 111 | 94 | 17 |
-| 611 to 671, beside and after the first fixes | 61, with one duplicate (639) | 55 | 6 |
-| 672 to 750, beside and after the second fixes | 79 | 65 | 14 |
+| 611 to 671, beside and after the first fixes | 61, with one duplicate (639) | 54 | 7 |
+| 672 to 753, beside and after the second fixes | 82 | 66 | 16 |
 
 Of the older bugs, 25, 132, 155, 249, 326, 366, 370, 379, 380, 399, 403, 407, 413, 424, 445, 473 to 475 and 477 to 481 are fixed or refused, and the lost results of 85.
 
-Ten testers worked beside the first fixes, and nine beside the second. Of those nine, three found 25 bugs in the code of the first fixes. The other six tested the second fixes and found 44, of which 23 were regressions.
-Every tester found at least four bugs, so the search is not exhausted. The fixes of 650, 675 and 695 were undone, as were parts of those of 107 and 406, because their regressions were worse.
+Ten testers worked beside the first fixes, and ten beside the second. Of those, three found 25 bugs in the code of the first fixes. The other seven tested the second fixes and found 47, of which 25 were regressions.
+Every tester found at least three bugs, so the search is not exhausted. The fixes of 650, 653, 675 and 695 were undone, as were parts of those of 107 and 406, because their regressions were worse.
 
-No tester has tried the last fixes: the rests of 653, 702 and 714, and 682, 726, 732 to 736, 738 to 740 and 742 to 749. Those of 174, 370, 518, 529, 572, 578, 609, 659, 661, 662, 668, 670, 676, 677, 686, 690, 691 and 693 were only read,
+No tester has tried the last fixes: the rests of 702 and 714, and 682, 726, 732, 735, 736, 746 to 749 and 751. Those of 174, 370, 518, 529, 572, 578, 609, 659, 661, 662, 668, 670, 676, 677, 686, 690, 691 and 693 were only read,
 and no tester ran two copies of a job (24, 25), wrong clocks (664, 681, 692, 697), or the cases of 699 and 700.
 
 ## Fresh seeds
@@ -25,11 +25,12 @@ None of these ran on the last commit.
 | Check | Commit | Result |
 |---|---|---|
 | `simulate --kind timing` | `f5390dfa` | 20,000 of 20,000 pass, from seed 7100000. That kind missed the regressions 733 to 741, which a tester found in the same commit. |
+| The same | `42bfb970` | 20,000 of 20,000 pass, from seed 7400000. It also misses 751 to 753. |
 | `simulate` | `f5390dfa` | 16,000 of 16,000 pass, from seed 7200000. |
 | `simulate --kind edits` | `f5390dfa` | 4,799 of 4,800 pass, from seed 7300000. The other is bug 737. |
 | Flink fuzzer, all modes | Several | Of 7,523 jobs, Flink refused 921 and 10 differed: two through the oracle (603), three as bugs 713, 714 and 732, and three whose rows vary in Flink itself. |
 | Native fuzzer | `a4d07c52` | 1,943 jobs without a difference. |
-| The end-to-end tests, about 13 times in parts on separate machines | Three | Five tests failed now and then: four in [intermittent-test-failures.md](intermittent-test-failures.md) or bug 469, and bug 698. |
+| The end-to-end tests, about 15 times in parts on separate machines | Four | Six tests failed now and then: three through [their own races](intermittent-test-failures.md), and three through bugs 469, 698 and 742. |
 
 The other two differences from Flink have `--idle-tables` and the seeds 1799559547090 and 1799561720133. Both look like orders that Flink leaves open, but neither is confirmed.
 
@@ -76,8 +77,9 @@ These costs were measured only where they have a figure:
 
 ## Remainders from reading
 
-Each could change a row. The first three were seen, and the others not reproduced.
+Each could change a row. The first four were seen, and the others not reproduced.
 
+- Two testers saw a join of a file with a TTL of 25 s give no rows after an upgrade from 0.4.0. It may be state that bug 511 had already expired, but that is not traced.
 - A rolling upgrade with transactions had 156 of 200 matches. Its timing fits bug 735, but it was not repeated after that fix.
 - An edit that exchanged the filters of a stateless query and a deduplication over one table lost and repeated ids, once.
 - For updating queries and deduplications, the error about a stored refused query advises a rewrite that is then refused (bug 421).
@@ -105,4 +107,6 @@ A tester read the changed tests, except where the table says otherwise.
 | `test_jdbc_sink_faults.py` | Nearly as strict: its triggers now make the writers serial. |
 | `test_refused_client_certificate_is_loaded_again` | The same assertions, but on a new node. |
 | `test_an_idle_partition_loses_no_punctual_record` | The workload changed after its seed was chosen, so it may no longer reach bug 671. |
-| `run_until_event`, the CSV test of skip numberings, the tests of 469 and 695, `test_directory_diff.py` | No second reader yet. |
+| `run_until_event` | **Slightly weaker:** it repeats a run that finishes, so it would miss a stop that is only sometimes ignored. |
+| The tests of 469, 653 and 695 | Their demands are expected failures again. |
+| `test_directory_diff.py` | No second reader yet. |

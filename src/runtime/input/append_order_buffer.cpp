@@ -149,9 +149,6 @@ int64_t AppendOrderBuffer::EstimateArrivalTime(const DecodedChunk& chunk, int64_
   // While other records keep the clock current, those of a slow producer need no override.
   const int64_t producer_time = ShiftTimestamp(producer_clock_.RecordChunk(chunk, timestamp, options), clock_);
   if (producer_time > clock_.time + options.max_append_delay_ms) time = std::max(time, producer_time);
-  // The TTL clock would start at a first timestamp that is no time of sending, and the next one would expire all state.
-  if (table_.empty_time_ms - timestamp > std::max(options.producer_retry_timeout_ms, options.max_append_delay_ms))
-    time = std::max(time, table_.empty_time_ms);
   return std::min(time, arrival.wall_time_ms);
 }
 

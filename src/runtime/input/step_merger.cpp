@@ -168,7 +168,7 @@ void StepMerger::StopAtFirstStep(PipelineReport& pipeline) const {
   }
 }
 
-// The time can advance the TTL clock of other tables' state, so it is ahead of none of theirs, nor of any wall clock.
+// A partition's silence counts from this time, which is ahead of no other table's TTL clock, nor of any wall clock.
 void StepMerger::SetEmptyTimes(EpochReport& report, Duration plan_age, const StoreTimeGetter& get_store_time) const {
   std::vector<PipelineReport*> empty_pipelines;
   Duration caught_up_age = Duration::min();

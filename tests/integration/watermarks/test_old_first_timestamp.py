@@ -7,10 +7,13 @@ import pytest
 from event_jobs import ObservedJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options
+from known_bugs import mark_known_bug
 from ttl_clock_jobs import COLUMNS, JOIN, MINUTE_MS, read_numbers, run_until_input, write_campaigns, write_ttl_job
 
 
-@pytest.mark.parametrize("ages_minutes", [(120, 0, 0), (0, 120, 0)], ids=["first", "second"])
+@pytest.mark.parametrize(
+    "ages_minutes", [pytest.param((120, 0, 0), marks=mark_known_bug(653)), (0, 120, 0)], ids=["first", "second"]
+)
 def test_an_old_timestamp_expires_no_row_of_a_file(ages_minutes, kafka, driver, tmp_path):
     """The TTL is 1 h, and the job has been caught up with the empty topic before the first record."""
     topic = create_topic(driver)
@@ -28,6 +31,7 @@ def test_an_old_timestamp_expires_no_row_of_a_file(ages_minutes, kafka, driver, 
     assert read_numbers(tmp_path, "joined") == [0, 1, 2]
 
 
+@mark_known_bug(653)
 def test_a_resumed_job_remembers_that_the_topic_was_empty(kafka, driver, tmp_path):
     topic = create_topic(driver)
     write_campaigns(tmp_path, [0])
